@@ -23,6 +23,8 @@ constexpr unsigned kCoresPerThread = 4;
 
 const Counter kSlowVerifications("password_hash_checks_total", "Logins for which bcrypt had to run.");
 
+unsigned get_thread_count() { return std::max(1U, std::thread::hardware_concurrency() / kCoresPerThread); }
+
 absl::Status make_queue_full_error() {
   return make_error(ErrorCode::kOverloaded, "Too many password checks are in progress; retry later");
 }
@@ -32,9 +34,9 @@ std::string make_requester_name(const PasswordService::Login& login) { return '\
 }  // namespace
 
 PasswordService::PasswordService(std::function<void(Task)> post_task)
-    : post_task_(post_task ? std::move(post_task) : std::bind_front(&WorkerPool::post_task, &workers_)),
+    : tasks_(post_task ? std::move(post_task) : std::bind_front(&WorkerPool::post_task, &workers_), get_thread_count()),
       comparison_salt_(SHA256_DIGEST_LENGTH, '\0'),
-      workers_("password", std::max(1U, std::thread::hardware_concurrency() / kCoresPerThread)) {
+      workers_("password", get_thread_count()) {
   TIDEMARK_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(comparison_salt_.data()),
                             static_cast<int>(comparison_salt_.size())) == 1,
                  "RAND_bytes failed");
@@ -46,7 +48,7 @@ void PasswordService::start_hashing(const std::string& requester, std::string pa
   const bool is_reserved = reserve_slot(requester, requester.empty() ? kMaxQueuedCount : kMaxQueuedCountPerRequester);
   lock.unlock();
   if (!is_reserved) return on_done(make_queue_full_error());
-  post_task_([this, requester, password = std::move(password), on_done = std::move(on_done)]() mutable {
+  tasks_.add_task(requester, [this, requester, password = std::move(password), on_done = std::move(on_done)]() mutable {
     std::string password_hash = hash_password(password);
     {
       const MutexLock worker_lock(mutex_);
@@ -75,7 +77,7 @@ void PasswordService::start_verification(Login login, catalog::ResultCallback<bo
   }
   const LoginQueues::iterator queue = login_queues_.try_emplace(key).first;
   queue->second.push_back(std::move(waiting));
-  if (queue->second.size() == 1) post_task_([this, queue] { verify_next_logins(queue); });
+  if (queue->second.size() == 1) tasks_.add_task(requester, [this, queue] { verify_next_logins(queue); });
 }
 
 bool PasswordService::is_known_valid(const WaitingLogin& waiting) const {
@@ -103,7 +105,7 @@ void PasswordService::verify_next_logins(LoginQueues::iterator queue) {
   if (logins.empty()) {
     login_queues_.erase(queue);
   } else {
-    post_task_([this, queue] { verify_next_logins(queue); });
+    tasks_.add_task(make_requester_name(logins.front().login), [this, queue] { verify_next_logins(queue); });
   }
   result_lock.unlock();
   for (catalog::ResultCallback<bool>& callback : callbacks) callback(is_match);

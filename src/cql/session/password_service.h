@@ -10,15 +10,17 @@
 #include <string>
 #include <vector>
 
+#include "base/fair_task_queue.h"
 #include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "catalog/catalog.h"
 
 namespace tidemark::cql {
 
-// Hashes and verifies passwords on its own threads, with a bounded queue. It remembers verified passwords as salted
-// digests, so only the first of a driver's many connections pays for the slow hash. Thread-safe. A callback runs inside
-// the call or on a worker thread; it receives kOverloaded if the queue is full.
+// Hashes and verifies passwords on its own threads, with a bounded queue that serves hosts and requesters in turn. It
+// remembers verified passwords as salted digests, so only the first of a driver's many connections pays for the slow
+// hash. Thread-safe. A callback runs inside the call or on a worker thread; it receives kOverloaded if the queue is
+// full.
 class PasswordService {
  public:
   struct Login {
@@ -54,7 +56,7 @@ class PasswordService {
     Digest digest{};
     catalog::ResultCallback<bool> on_done;
   };
-  // By client host and role name. No queue is empty, and each has one task in workers_.
+  // By client host and role name. No queue is empty, and each has one task in tasks_.
   using LoginQueues = std::map<std::pair<std::string, std::string>, std::deque<WaitingLogin>>;
 
   static Digest compute_digest(const std::string& salt, const std::string& password);
@@ -64,7 +66,7 @@ class PasswordService {
   bool reserve_slot(const std::string& requester, size_t max_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void release_slot(const std::string& requester) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::function<void(Task)> post_task_;
+  FairTaskQueue tasks_;  // By requester.
   std::string comparison_salt_;
   Mutex mutex_;
   absl::flat_hash_set<Digest> verified_digests_ ABSL_GUARDED_BY(mutex_);
