@@ -265,6 +265,26 @@ class DrainTest : public CatalogTest {
   size_t search_read_count_ = kShardCount;  // The search begins with a read of each shard.
 };
 
+// F64. Each drop surveys every replica of every shard.
+TEST_F(DrainTest, BurstOfDropsRunsFewSurveysAtOnce) {
+  constexpr size_t kTableCount = 120;
+  for (size_t index = 0; index < kTableCount; ++index)
+    ASSERT_THAT(create_table(3, fmt::format("t{}", index)), Yields(true));
+  std::vector<const Result*> results;
+  for (size_t index = 0; index < kTableCount; ++index) {
+    const auto table = make_reference(fmt::format("t{}", index));
+    results.push_back(&start_change(3, &Catalog::drop_table, table, Conditional::kNo));
+  }
+  size_t max_call_count = 0;
+  for (Duration elapsed{}; elapsed < 2s; elapsed += 50ms) {
+    const size_t call_count = get_cluster().get_call_count();
+    get_cluster().run_for(50ms);
+    max_call_count = std::max(max_call_count, get_cluster().get_call_count() - call_count);
+  }
+  EXPECT_LT(max_call_count, 40 * kShardCount * kReplicaCount);
+  for (const Result* result : results) EXPECT_THAT(await_change(*result), Yields(true));
+}
+
 TEST_F(DrainTest, SearchWaitsOnlyForConditionalWritesToItsTable) {
   const uint64_t table_id = read_table("t").value().table_id();
   get_cluster().get_faults().pending_table_ids = {table_id + 1};

@@ -148,6 +148,7 @@ class FakeCluster::Node final : public Scheduler,
 
   void call_replica(ShardId shard_id, replication::CallRequest request,
                     Callback<absl::StatusOr<CallReply>> on_done) override {
+    ++cluster_.call_count_;
     if (cluster_.nodes_[request.replica] == nullptr) return on_done(absl::UnavailableError("stopped"));
     const auto pending = std::make_shared<ReplyCallback>(std::move(on_done));
     schedule_task(request.timeout, [pending] { finish_call(*pending, absl::DeadlineExceededError("no reply")); });

@@ -77,6 +77,7 @@ class FakeCluster final : public Scheduler {
   // Whether that replica refuses a write to `store_name` that was planned with `revision` of its table.
   [[nodiscard]] bool is_refused(RegionIndex region, const StoreName& store_name, uint64_t revision);
   [[nodiscard]] size_t get_read_count() const { return read_count_; }
+  [[nodiscard]] size_t get_call_count() const { return call_count_; }
   [[nodiscard]] size_t get_compile_count() const { return compile_count_; }
   [[nodiscard]] size_t get_notification_count(size_t node_index) const { return notification_counts_.at(node_index); }
 
@@ -103,6 +104,7 @@ class FakeCluster final : public Scheduler {
   std::array<std::shared_ptr<Node>, kNodeCount> nodes_;
   std::array<size_t, kNodeCount> notification_counts_{};
   size_t read_count_ = 0;
+  size_t call_count_ = 0;
   size_t compile_count_ = 0;
 };
 

@@ -91,6 +91,25 @@ TEST_F(RoleChangeTest, StatementUsesAGrantWhileTheRoleChangesAgain) {
   }
 }
 
+// F64.
+TEST_F(RoleChangeTest, TopologyQueryOutlastsTheAgeLimitOfItsQueue) {
+  const auto limit_rate = [](catalog::RoleDescriptor& role) {
+    role.mutable_quotas()->set_max_requests_per_second(10);
+    return absl::OkStatus();
+  };
+  run_change([&](auto on_done) { catalog_.alter_role("tenant", limit_rate, on_done); });
+  ASSERT_EQ(run_select().opcode, Opcode::kResult);
+  std::string requests;
+  for (StreamId stream_id = 0; stream_id < 300; ++stream_id)
+    requests += encode_request(stream_id, Opcode::kQuery, encode_query_body(kSelectText));
+  requests += encode_request(300, Opcode::kQuery, encode_query_body("SELECT peer, schema_version FROM system.peers"));
+  tenant_.receive_bytes(requests);
+  const std::vector<TestFrame> frames = await_frames(tenant_);
+  ASSERT_EQ(frames.size(), 301);
+  EXPECT_EQ(std::ranges::find(frames, 299, &TestFrame::stream_id)->get_error_code(), ErrorCode::kOverloaded);
+  EXPECT_EQ(std::ranges::find(frames, 300, &TestFrame::stream_id)->opcode, Opcode::kResult);
+}
+
 // K703. Replicas would refuse the previous revision.
 TEST_F(RoleChangeTest, FirstRequestAfterAChangeNamesTheNewRevision) {
   const auto read_guards = [this] {

@@ -89,7 +89,9 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
 
 TEST_F(SessionTest, UnpreparedStatementIsChargedToItsOwnKeyspaceOnASharedConnection) {
   ASSERT_EQ(run_request(get_session(), Opcode::kQuery, encode_query_body("USE light")).opcode, Opcode::kResult);
-  node_load.lag = 1s;
+  // A statement without a table is charged to the keyspace of the connection's previous one.
+  run_request(get_session(), Opcode::kQuery, encode_query_body("SELECT * FROM heavy.items WHERE id = 1"));
+  write_pressure = 1;
   get_session().receive_bytes(encode_inserts("heavy", 1000));
   // Until it is parsed, this write counts as conditional.
   get_session().receive_bytes(
@@ -253,6 +255,18 @@ TEST_F(SessionTest, InputFromALongPauseIsExecutedOnlyWithATimestamp) {
   ASSERT_EQ(frames.size(), 2);
   EXPECT_EQ(frames[0].opcode, Opcode::kResult);
   EXPECT_EQ(frames[1].get_error_code(), ErrorCode::kUnavailable);
+}
+
+// F64.
+TEST_F(SessionTest, TopologyQueryIsAnsweredAfterAStall) {
+  const std::string query = encode_query_body("SELECT schema_version FROM system.local WHERE key='local'");
+  get_session().receive_bytes(encode_inserts("heavy", 1) + encode_request(1, Opcode::kQuery, query),
+                              Admission::kRefuseLater);
+  const std::vector<TestFrame> frames = await_frames(get_session());
+  ASSERT_EQ(frames.size(), 2);
+  EXPECT_EQ(frames[0].opcode, Opcode::kResult);
+  EXPECT_EQ(frames[1].get_error_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(database.write_count, 0);
 }
 
 TEST_F(SessionTest, RefusedAdmissionAnswersHeartbeatsButExecutesNothing) {
