@@ -40,11 +40,19 @@ class PosixFile final : public File {
   ~PosixFile() override { ::close(descriptor_); }
 
   absl::StatusOr<size_t> read_at(uint64_t offset, std::span<char> buffer) override {
-    // A read of a regular file is short only at the end of the file, or above 2 GiB.
-    for (int retry_count = 0;; ++retry_count) {
-      const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data(), buffer.size(), offset));
-      if (count >= 0) return static_cast<size_t>(count);
-      if (retry_count == kMaxReadRetryCount) return make_status("read", path_, errno);
+    size_t read_bytes = 0;
+    for (int failure_count = 0;;) {
+      const std::span<char> rest = buffer.subspan(read_bytes);
+      const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_, rest.data(), rest.size(), offset + read_bytes));
+      if (count < 0) {
+        if (failure_count++ == kMaxReadRetryCount) return make_status("read", path_, errno);
+        continue;
+      }
+      read_bytes += count;
+      if (count == 0 || read_bytes == buffer.size()) return read_bytes;
+      // A read is also short before a failing page. A direct read at an unaligned end of the file could be refused.
+      TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size());
+      if (offset + read_bytes >= size_bytes) return read_bytes;
     }
   }
 

@@ -62,6 +62,25 @@ def test_node_keeps_its_data(cluster: LocalCluster, damage_file: Callable[[Fault
     check_all_nodes(cluster, writer)
 
 
+def test_short_read_before_transient_error_is_not_taken_for_damage(cluster: LocalCluster) -> None:
+    """K1163."""
+    page_bytes = 4096
+    node = cluster.nodes[0]
+    write_sample_rows(cluster)
+
+    def extend_manifest() -> bool:
+        cluster.run_admin("compact", index=0)
+        return max(node.data_directory.glob("rows/MANIFEST-*")).stat().st_size > page_bytes
+
+    wait_until(extend_manifest, "the MANIFEST has two pages")
+    cluster.kill_nodes(0)
+    disk = FaultyDisk(cluster, 0)
+    disk.add_bad_block(max(node.data_directory.glob("rows/MANIFEST-*")), page_bytes, is_transient=True)
+    disk.restart_node()
+    assert not disk.has_bad_block()
+    assert "is damaged" not in node.log_file.read_text()
+
+
 @pytest.mark.parametrize("sequence", [1, 10**9])
 def test_node_keeps_its_data_after_a_change_of_the_flushed_sequence(cluster: LocalCluster, sequence: int) -> None:
     writer = write_flushed_rows(cluster)

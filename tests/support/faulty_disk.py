@@ -123,12 +123,15 @@ class FaultyDisk:
     def have_reads_failed(self) -> bool:
         return not (self._control_directory / "fail-read").exists()
 
-    def add_bad_block(self, path: Path, offset: int) -> None:
-        """Replaces the previous one."""
-        self._write_control_file("bad-block", f"{path.stat().st_ino} {offset}")
+    def add_bad_block(self, path: Path, offset: int, *, is_transient: bool = False) -> None:
+        """Replaces the previous one. With `is_transient`, it affects only one read."""
+        self._write_control_file("bad-block", f"{path.stat().st_ino} {offset} {int(is_transient)}")
         # Keeps another file from reusing the inode.
         (self._control_directory / "bad-file").unlink(missing_ok=True)
         os.link(path, self._control_directory / "bad-file")
+
+    def has_bad_block(self) -> bool:
+        return (self._control_directory / "bad-block").exists()
 
     def end_read_faults(self) -> None:
         for name in ("fail-read", "bad-block"):

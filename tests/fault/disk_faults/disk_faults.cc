@@ -5,7 +5,8 @@
 //   free-bytes Holds the free space that the volume reports. Writes are not limited.
 //   quota      While it exists, a write that extends a path that contains its text fails with EDQUOT.
 //   fail-read  Holds a count, a space and a text. That many reads of paths that contain the text fail with EIO.
-//   bad-block  Holds an inode number, a space and an offset. Each read of that byte fails with EIO.
+//   bad-block  Holds an inode number, an offset, and 1 if only one read is affected. A read of that byte fails with
+//              EIO. As in Linux, a buffered read that starts in an earlier page is short instead.
 //   fail-sync  The next sync or synchronous write of a path that contains its text fails with EIO, and removes it.
 //   slow-sync  Holds milliseconds, a space and a text. Each sync or synchronous write of a path that contains the
 //              text takes that much longer.
@@ -107,19 +108,29 @@ bool matches_control_file(const std::string& name, const TrackedFile& file) {
   return std::getline(std::ifstream(get_control_path(name)), pattern) && file.path.find(pattern) != std::string::npos;
 }
 
-bool hits_bad_block(const TrackedFile& file, off_t offset, size_t size_bytes) {
+// Returns whether the read fails, and may shorten it instead.
+bool hits_bad_block(int descriptor, const TrackedFile& file, off_t offset, size_t& size_bytes) {
+  constexpr off_t kPageBytes = 4096;
   ino_t inode = 0;
   off_t bad_offset = 0;
-  return std::ifstream(get_control_path("bad-block")) >> inode >> bad_offset && inode == file.attributes.st_ino &&
-         bad_offset >= offset && bad_offset < offset + static_cast<off_t>(size_bytes);
+  bool is_transient = false;
+  if (!(std::ifstream(get_control_path("bad-block")) >> inode >> bad_offset >> is_transient) ||
+      inode != file.attributes.st_ino || bad_offset < offset || bad_offset >= offset + static_cast<off_t>(size_bytes)) {
+    return false;
+  }
+  if (is_transient) unlink(get_control_path("bad-block").c_str());
+  const off_t page_offset = bad_offset - bad_offset % kPageBytes;
+  if (page_offset <= offset || (fcntl(descriptor, F_GETFL) & O_DIRECT) != 0) return true;
+  size_bytes = page_offset - offset;
+  return false;
 }
 
-// Returns whether the read fails. One that must not wait for the disk does not count.
-bool inject_read_faults(int descriptor, off_t offset, size_t size_bytes, bool is_counted) {
+// Returns whether the read fails, and may shorten it instead. One that must not wait for the disk does not count.
+bool inject_read_faults(int descriptor, off_t offset, size_t& size_bytes, bool is_counted) {
   const auto exists = [](const char* name) { return access(get_control_path(name).c_str(), F_OK) == 0; };
   const auto file = exists("fail-read") || exists("bad-block") ? find_tracked_file(descriptor) : std::nullopt;
   if (!file) return false;
-  if (hits_bad_block(*file, offset, size_bytes)) return true;
+  if (hits_bad_block(descriptor, *file, offset, size_bytes)) return true;
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   const std::string control_path = get_control_path("fail-read");
@@ -224,7 +235,9 @@ ssize_t pread(int descriptor, void* data, size_t size_bytes, off_t offset) {
 ssize_t preadv2(int descriptor, const iovec* buffers, int buffer_count, off_t offset, int flags) {
   static const auto real_preadv2 = REAL(preadv2);
   const bool may_wait = (flags & RWF_NOWAIT) == 0;
-  if (inject_read_faults(descriptor, offset, buffers->iov_len, may_wait)) return fail_with(may_wait ? EIO : EAGAIN);
+  iovec first = *buffers;
+  if (inject_read_faults(descriptor, offset, first.iov_len, may_wait)) return fail_with(may_wait ? EIO : EAGAIN);
+  if (first.iov_len < buffers->iov_len) return real_preadv2(descriptor, &first, 1, offset, flags);
   return real_preadv2(descriptor, buffers, buffer_count, offset, flags);
 }
 
