@@ -195,6 +195,22 @@ uint64_t find_stalled_block(const Environment& environment, const RegisterRecord
   return age && *age > kRemovalTolerance ? get_block_id(keyspace) : 0;
 }
 
+// Continues the removal of the table that was read as `table`. One that has outlived its keyspace starts its drop.
+void advance_name_release(Context& context, const TableDescriptor& table, StatusCallback on_done) {
+  if (!is_visible(table)) return finish_table_operation(context, table, std::move(on_done));
+  update_descriptor<TableDescriptor>(
+      context, make_table_key(table),
+      [&context](TableDescriptor& current, const RegisterRecord& parent) {
+        if (!is_visible(current) || current.keyspace_revision() > parent.revision() ||
+            parse_keyspace(parent, current.keyspace_name(), current.keyspace_id()).ok()) {
+          return Edit{};
+        }
+        begin_removal(context.environment, OBJECT_STATE_DROPPING, /*removal_micros=*/0, current);
+        return make_silent_edit();
+      },
+      [on_done = std::move(on_done)](const UpdatedTable& result) mutable { on_done(result.status()); });
+}
+
 // One TRUNCATE or DROP TABLE.
 struct Removal {
   TableReference reference;
@@ -394,7 +410,7 @@ void create_table(Context& context, TableDescriptor table, Conditional condition
               std::move(try_again));
         }
         if (result->is_changed || *is_name_taken) return on_done(result->is_changed);
-        finish_table_operation(
+        advance_name_release(
             context, result->descriptor,
             [&context, definition, conditional, statement,
              on_done = std::move(on_done)](const absl::Status& status) mutable {

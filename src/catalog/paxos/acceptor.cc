@@ -20,7 +20,7 @@ void write_then_read(replication::LocalReplica& replica, std::string mutation, s
 }
 
 // Reports the row `name`, with its record if that has `record_revision`. Any other row is the parent's.
-std::string encode_acceptor_reply(AcceptorPage page, const std::string& name, uint64_t record_revision) {
+AcceptorReply make_acceptor_reply(AcceptorPage page, const std::string& name, uint64_t record_revision) {
   AcceptorReply reply;
   for (AcceptorRow& row : page.rows) {
     const uint64_t accepted_revision = get_ballot_revision(row.accepted_ballot);
@@ -33,7 +33,28 @@ std::string encode_acceptor_reply(AcceptorPage page, const std::string& name, ui
     *reply.mutable_accepted_ballot() = convert_to_ballot(row.accepted_ballot);
     if (accepted_revision == record_revision) reply.set_accepted_record(std::move(row.accepted_record));
   }
-  return reply.SerializeAsString();
+  return reply;
+}
+
+// Sends `state`, completed with the published records of `key` and its parent. Unless `state` has accepted that very
+// record, a published revision counts as a promise for the next one, because the votes for it may be lost.
+void send_acceptor_reply(replication::LocalReplica& replica, const RegisterKey& key, std::string_view parent_name,
+                         AcceptorReply state, std::string accepted_record, Callback<std::string> reply) {
+  auto handle_rows = [name = key.name, state = std::move(state), accepted_record = std::move(accepted_record),
+                      reply = std::move(reply)](const absl::StatusOr<std::string>& rows) mutable {
+    const absl::StatusOr<AcceptorPage> page = decode_acceptor_page(rows);
+    if (!page.ok()) return;
+    for (const AcceptorRow& row : page->rows) {
+      const uint64_t revision = get_ballot_revision(row.accepted_ballot);
+      if (row.key.name != name) {
+        state.set_parent_revision(std::max(state.parent_revision(), revision));
+      } else if (revision >= state.promised_ballot().revision() && row.accepted_record != accepted_record) {
+        *state.mutable_promised_ballot() = convert_to_ballot({.clock_micros = revision + 1});
+      }
+    }
+    reply(state.SerializeAsString());
+  };
+  replica.read_local(make_point_request(kDescriptorStore, key, parent_name), std::move(handle_rows));
 }
 
 }  // namespace
@@ -42,15 +63,21 @@ void handle_prepare(replication::LocalReplica& replica, const RegisterKey& key, 
                     Callback<std::string> reply) {
   write_then_read(replica, make_promise_mutation(key, request.ballot()),
                   make_point_request(kAcceptorStore, key, request.parent_name()),
-                  [name = key.name, revision = request.ballot().revision(), reply = std::move(reply)](
-                      AcceptorPage page) mutable { reply(encode_acceptor_reply(std::move(page), name, revision)); });
+                  [&replica, key, request, reply = std::move(reply)](AcceptorPage page) mutable {
+                    AcceptorReply state = make_acceptor_reply(std::move(page), key.name, request.ballot().revision());
+                    std::string record = state.accepted_record();
+                    send_acceptor_reply(replica, key, request.parent_name(), std::move(state), std::move(record),
+                                        std::move(reply));
+                  });
 }
 
 void handle_accept(replication::LocalReplica& replica, const RegisterKey& key, const AcceptRequest& request,
                    Callback<std::string> reply) {
   write_then_read(replica, make_accept_mutation(key, request), make_point_request(kAcceptorStore, key),
-                  [name = key.name, reply = std::move(reply)](AcceptorPage page) mutable {
-                    reply(encode_acceptor_reply(std::move(page), name, /*record_revision=*/0));
+                  [&replica, key, record = request.record(), reply = std::move(reply)](AcceptorPage page) mutable {
+                    send_acceptor_reply(replica, key, /*parent_name=*/{},
+                                        make_acceptor_reply(std::move(page), key.name, /*record_revision=*/0),
+                                        std::move(record), std::move(reply));
                   });
 }
 

@@ -11,6 +11,8 @@
 // concurrent requests, at least one therefore sees the other. An accept below the promise is stored but does not count
 // as a vote. That is safe, as is merging another replica's rows: a prepare may report any value that was proposed.
 //
+// Damage and recoveries can lose acceptor rows, so a handler never votes against the replica's published record.
+//
 // If the local read fails, a handler drops `reply`.
 namespace tidemark::catalog {
 

@@ -70,10 +70,32 @@ void settle_proposals(const RegisterClient& client, const std::string& partition
   run_steps(open_proposals.size(), kMaxConcurrentSettlements, settle_proposal, std::move(on_done));
 }
 
+void list_accepted_children(const RegisterClient& client, const RegisterKey& parent_key, uint64_t parent_revision,
+                            RevisionsCallback on_done) {
+  PaxosRequest request = make_paxos_request(parent_key);
+  request.mutable_list_children()->set_parent_revision(parent_revision);
+  list_children_from(client, std::move(request), {}, std::move(on_done));
+}
+
 void read_page(const RegisterClient& client, const RegisterKey& parent_key, std::string cursor, PageCallback on_done) {
   client.list_registers(
       {.shard_id = get_register_shard(parent_key), .partition = parent_key.partition, .cursor = std::move(cursor)},
       replication::ReadLevel::kStrong, std::move(on_done));
+}
+
+// Raises `revisions` to those of the published records from `cursor` on.
+void add_published_revisions(const RegisterClient& client, const RegisterKey& parent_key, std::string cursor,
+                             const std::shared_ptr<ProposedRevisions>& revisions, StatusCallback on_done) {
+  read_page(client, parent_key, std::move(cursor),
+            [client, parent_key, revisions, on_done = std::move(on_done)](absl::StatusOr<RegisterPage> page) mutable {
+              if (!page.ok()) return on_done(page.status());
+              for (const RegisterRow& row : page->rows) {
+                uint64_t& revision = (*revisions)[row.key.name];
+                revision = std::max(revision, row.record.revision());
+              }
+              if (page->next_cursor.empty()) return on_done(absl::OkStatus());
+              add_published_revisions(client, parent_key, std::move(page->next_cursor), revisions, std::move(on_done));
+            });
 }
 
 // Visits the records of `page` and of the following pages that have reached their revision in `proposals`, and finally
@@ -134,9 +156,25 @@ void RegisterClient::settle_revision(RegisterKey key, uint64_t revision, UpdateC
 
 void RegisterClient::list_children(const RegisterKey& parent_key, uint64_t parent_revision,
                                    RevisionsCallback on_done) const {
-  PaxosRequest request = make_paxos_request(parent_key);
-  request.mutable_list_children()->set_parent_revision(parent_revision);
-  list_children_from(*this, std::move(request), {}, std::move(on_done));
+  const auto revisions = std::make_shared<ProposedRevisions>();
+  const auto start_step = [client = *this, parent_key, parent_revision, revisions](size_t index,
+                                                                                   StatusCallback on_step) {
+    if (index == 0) return add_published_revisions(client, parent_key, {}, revisions, std::move(on_step));
+    list_accepted_children(
+        client, parent_key, parent_revision,
+        [revisions, on_step = std::move(on_step)](absl::StatusOr<ProposedRevisions> accepted) mutable {
+          if (!accepted.ok()) return on_step(accepted.status());
+          for (const auto& [name, revision] : *accepted) (*revisions)[name] = std::max((*revisions)[name], revision);
+          on_step(absl::OkStatus());
+        });
+  };
+  run_steps(
+      2, 2, start_step,
+      [revisions, parent_name = parent_key.name, on_done = std::move(on_done)](const absl::Status& status) mutable {
+        if (!status.ok()) return on_done(status);
+        revisions->erase(parent_name);
+        on_done(*revisions);
+      });
 }
 
 void RegisterClient::settle_children(const RegisterKey& parent_key, uint64_t parent_revision,
@@ -154,7 +192,7 @@ void RegisterClient::settle_children(const RegisterKey& parent_key, uint64_t par
         on_step(target.status());
       };
     };
-    index == 0 ? client.list_children(parent_key, parent_revision, store_result(round->proposals))
+    index == 0 ? list_accepted_children(client, parent_key, parent_revision, store_result(round->proposals))
                : read_page(client, parent_key, {}, store_result(round->page));
   };
   run_steps(2, 2, start_step,

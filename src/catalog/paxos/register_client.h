@@ -121,7 +121,7 @@ class RegisterClient {
 
   // Lists the other registers of the parent's partition that were ever proposed. `parent_revision` must be published.
   // An update that depends on an earlier revision of the parent either is listed, or never takes effect; settling the
-  // next revision of a listed register ends it.
+  // next revision of a listed register ends it. A published register is listed also if its acceptor rows are lost.
   void list_children(const RegisterKey& parent_key, uint64_t parent_revision,
                      Callback<absl::StatusOr<ProposedRevisions>> on_done) const;
 

@@ -216,6 +216,17 @@ RegisterClient FakeCluster::get_registers(size_t node_index) {
   return {*nodes_.at(node_index), *nodes_.at(node_index)};
 }
 
+void FakeCluster::lose_votes() {
+  for (const auto& store : replica_stores_) {
+    for (size_t shard = 0; shard < kShardCount; ++shard) {
+      const auto shard_id = static_cast<ShardId>(shard);
+      const storage::KeyRange range = storage::get_store_range(shard_id, kAcceptorStore);
+      store->get_damage_repair().begin_replacement(shard_id, range);
+      TIDEMARK_CHECK(store->get_damage_repair().remove_replaced_records(shard_id, range), "shard={}", shard);
+    }
+  }
+}
+
 void FakeCluster::stop_node(size_t node_index) { nodes_.at(node_index).reset(); }
 
 void FakeCluster::start_node(size_t node_index) {

@@ -70,6 +70,9 @@ class FakeCluster final : public Scheduler {
   }
   void set_clock(std::function<std::optional<ClockMicros>()> read_clock) { read_clock_ = std::move(read_clock); }
 
+  // Removes the acceptor rows of all replicas.
+  void lose_votes();
+
   // The epoch that the replica in `region` reports.
   void set_epoch(RegionIndex region, uint64_t epoch) { epochs_.at(region) = epoch; }
 
