@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -44,18 +45,29 @@ struct Holder {
 
   [[nodiscard]] uint64_t get_rank() const { return (uint64_t{move_count} << 32) + generation; }
 
+  // An eviction fences every lower generation, also if the evicted copy has adopted a move in place.
+  [[nodiscard]] bool evicts(const Holder& other) const { return is_evicted() && generation > other.generation; }
+
   [[nodiscard]] bool supersedes(const Holder& other) const {
+    if (evicts(other) || other.evicts(*this)) return evicts(other);
     return disk_id != 0 && (other.disk_id == 0 || get_rank_order(get_rank()) > get_rank_order(other.get_rank()));
   }
 
   // Whether this replica knows of no holder between `earlier` and this one.
   [[nodiscard]] bool directly_follows(const Holder& earlier) const {
-    return get_rank_order(predecessor_rank) <= get_rank_order(earlier.get_rank());
+    return get_rank_order(predecessor_rank) <= get_rank_order(earlier.get_rank()) &&
+           static_cast<uint32_t>(predecessor_rank) <= earlier.generation;
   }
 
-  // Becomes `successor` if that supersedes this holder, and returns whether it did.
-  bool adopt_successor(const Holder& successor) {
+  // Becomes `successor` if that supersedes this holder, and returns whether this holder has changed. An eviction takes
+  // the move count of a holder that it fences, so that it also has the higher rank, which release 0.6 compares.
+  bool adopt_successor(Holder successor) {
+    if (evicts(successor) && successor.move_count > move_count) {
+      move_count = successor.move_count;
+      return true;
+    }
     if (!successor.supersedes(*this)) return false;
+    if (successor.evicts(*this)) successor.move_count = std::max(successor.move_count, move_count);
     const uint64_t previous_rank = successor.get_replica_id() == get_replica_id() ? predecessor_rank : get_rank();
     *this = successor;
     predecessor_rank = previous_rank;
@@ -64,6 +76,14 @@ struct Holder {
 };
 
 using Holders = std::array<Holder, kReplicaCount>;
+
+// Changes with every holder.
+inline uint64_t compute_epoch(const Holders& holders) {
+  constexpr uint64_t kEpochMultiplier = (uint64_t{1} << 21) + 1;
+  uint64_t epoch = 0;
+  for (const Holder& holder : holders) epoch = epoch * kEpochMultiplier + holder.generation;
+  return epoch;
+}
 
 // Whether the two views prove that the shard was founded twice.
 inline bool have_different_founders(const Holders& left, const Holders& right) {

@@ -123,7 +123,10 @@ class Planner {
              (other.holder == latest || other.applied[copy.region] > copy.logged[copy.region] + kRunDistance / 2);
     });
     const bool is_outgoing = !latest.is_vacant() && latest.node_id != copy.holder.node_id;
-    return is_outgoing && !has_target_joined ? CopyKind::kCurrent : CopyKind::kOutdated;
+    // The target's claim may have replaced an eviction of this copy.
+    const bool is_below_purge_horizon = absl::c_any_of(
+        copies_, [&](const Copy& other) { return other.report->purge_horizon() > copy.report->closed_micros(); });
+    return is_outgoing && !has_target_joined && !is_below_purge_horizon ? CopyKind::kCurrent : CopyKind::kOutdated;
   }
 
   [[nodiscard]] size_t count_copies(CopyKind kind) const {

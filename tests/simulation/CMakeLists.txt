@@ -19,6 +19,8 @@ add_test(NAME simulation_damage_seeds COMMAND simulate --scenario damage --first
 add_test(NAME simulation_seal_seeds COMMAND simulate --scenario seal --first-seed 1 --seed-count 600)
 add_test(NAME simulation_seal_damage_seeds COMMAND simulate --scenario seal_damage --first-seed 1 --seed-count 200)
 add_test(NAME simulation_outage_seeds COMMAND simulate --scenario outage --first-seed 1 --seed-count 300)
+add_test(NAME simulation_eviction_seeds COMMAND simulate --scenario eviction --first-seed 1 --seed-count 200)
+add_test(NAME simulation_lost_votes_seeds COMMAND simulate --scenario lost_votes --first-seed 1 --seed-count 40)
 add_test(NAME simulation_unsynced_peer_entries COMMAND simulate --scenario damage --first-seed 104601224)
 add_test(NAME simulation_directory_seeds COMMAND simulate --scenario directory --first-seed 1 --seed-count 300)
 add_test(NAME simulation_driver_seeds COMMAND simulate --scenario driver --first-seed 1 --seed-count 500)

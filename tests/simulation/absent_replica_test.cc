@@ -3,6 +3,7 @@
 
 #include "batch/intent.h"
 #include "simulation/recovery_operator.h"
+#include "simulation/repair_services.h"
 #include "simulation/seal_workload.h"
 #include "simulation/serial_cluster.h"
 #include "simulation/slow_faults.h"
@@ -218,6 +219,108 @@ TEST_F(AbsentReplicaTest, PurgesOnlyOnceBothHaveStoredEviction) {
   simulator_.run_for(10s);
   EXPECT_LT(get_status(first_id).purge_horizon, delete_micros);
   expect_deleted_key_after_return();
+}
+
+// F10.
+TEST_F(AbsentReplicaTest, EvictionCoversUnannouncedMove) {
+  ASSERT_EQ(write_value(3, "key", "old").outcome, Outcome::kSuccess);
+  get_node(6).crash_node(/*loses_power=*/false);
+  cluster_.start_move(kShardId, NodeId{6});
+  cluster_.start_move(kShardId, NodeId{3});
+  const Duration deadline = simulator_.get_time() + 20s;
+  while (get_status(3).move_count == 0 && simulator_.get_time() < deadline) simulator_.run_next_event();
+  ASSERT_EQ(get_status(3).move_count, 2);
+  set_isolated(3, true);
+  ASSERT_EQ(write_value(1, "key", std::nullopt).outcome, Outcome::kSuccess);
+  simulator_.run_for(2s);
+  pass_log_cap();
+  simulator_.run_for(40s);
+  ASSERT_TRUE(get_status(1).holders[kEurope].is_evicted());
+  ASSERT_EQ(get_status(1).holders[kEurope].move_count, 0);
+  expect_deleted_key_after_return();
+  EXPECT_FALSE(get_status(3).is_founder);
+}
+
+// K1160.
+TEST_F(AbsentReplicaTest, RecoveryKeepsNoEvictedCopyBehindClaimOfMove) {
+  delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(40s);
+  cluster_.start_move(kShardId, NodeId{6});
+  const auto has_claim = [this] { return get_status(2).holders[kEurope].node_id == NodeId{6}; };
+  ASSERT_TRUE(simulator_.run_until(has_claim, 20s));
+  get_node(1).crash_node(/*loses_power=*/true);
+  get_node(1).erase_disk();
+  cluster_.start_nodes();
+  simulator_.run_for(20s);
+  const auto plan = plan_recovery(cluster_, kShardId);
+  ASSERT_TRUE(plan.has_value());
+  EXPECT_THAT(plan->kept_node_ids(), testing::ElementsAre(2));
+  apply_plan(cluster_, *plan);
+  expect_deleted_key_after_return();
+}
+
+// F45.
+TEST_F(AbsentReplicaTest, VoidedEntryDoesNotFreezeEvictedCopy) {
+  set_isolated(3, true);
+  send_intent(3);
+  get_node(3).crash_node(/*loses_power=*/false);
+  simulator_.run_for(2s);
+  pass_log_cap();
+  simulator_.run_for(40s);
+  ASSERT_TRUE(get_status(2).holders[kEurope].is_evicted());
+  get_node(1).crash_node(/*loses_power=*/true);
+  cluster_.network.unblock_all();
+  get_node(3).start_node();
+  simulator_.run_for(10s);
+  const auto plan = plan_recovery(cluster_, kShardId);
+  ASSERT_TRUE(plan.has_value());
+  EXPECT_THAT(plan->frozen_copies(), testing::IsEmpty());
+  apply_plan(cluster_, *plan);
+  simulator_.run_for(20s);
+  EXPECT_EQ(write_value(2, "key", "new").outcome, Outcome::kSuccess);
+  EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, std::nullopt);
+}
+
+class DamagedPeersTest : public AbsentReplicaTest {
+ protected:
+  void damage_row(uint32_t node_id, const std::string& key) {
+    const auto is_readable = [&] {
+      bool is_ok = false;
+      get_node(node_id).get_boot()->store->read_rows(kShardId,
+                                                     encode_read_request({.store_name = kStore, .partition_key = key}),
+                                                     [&](const auto& rows) { is_ok = rows.ok(); });
+      simulator_.run_for(1ms);
+      return is_ok;
+    };
+    const storage::KeyRange bounds = storage::get_store_range(kShardId, kStore);
+    for (int attempt = 0; attempt < 100 && is_readable(); ++attempt) {
+      get_node(node_id).get_boot()->store->lose_block(kShardId, 1, [&](const storage::KeyRange& range) {
+        return range.start >= bounds.start && range.start < bounds.end;
+      });
+    }
+    ASSERT_FALSE(is_readable());
+  }
+
+  RepairServices repair_services_{cluster_};
+};
+
+// F11.
+TEST_F(DamagedPeersTest, EvictedCopyIsKeptAndSuppliesRowsThatBothPeersHaveLost) {
+  ASSERT_EQ(write_value(1, "cold-key", "value").outcome, Outcome::kSuccess);
+  delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(40s);
+  for (const uint32_t node_id : {1, 2}) damage_row(node_id, "cold-key");
+  get_node(3).start_node();
+  simulator_.run_for(30s);
+  EXPECT_EQ(get_status(3).phase, replication::ReplicaPhase::kOutdated);
+  EXPECT_NE(read_value(1, "cold-key", ReadLevel::kStrong).outcome, Outcome::kSuccess);
+
+  repair_services_.accept_loss(30s);
+  check_repair(cluster_);
+  check_digests(cluster_);
+  EXPECT_EQ(read_value(3, "cold-key", ReadLevel::kStrong).value, "value");
 }
 
 // The parameter is the milliseconds from the start of a conditional write on node 3 to the isolation of that node.

@@ -1,14 +1,11 @@
 #include "simulation/damage_scenario.h"
 
-#include <fmt/ranges.h>
-
-#include "base/loop_assignment.h"
-#include "cluster/scrub/damage_repairer.h"
 #include "replication/messages.h"
 #include "replication/replica/log_writer.h"
 #include "simulation/fault_injector.h"
 #include "simulation/log_damage.h"
 #include "simulation/recovery_operator.h"
+#include "simulation/repair_services.h"
 #include "simulation/scenario.h"
 #include "simulation/seal_workload.h"
 #include "simulation/slow_faults.h"
@@ -20,35 +17,6 @@ namespace {
 
 using std::chrono::milliseconds;
 using std::chrono::seconds;
-
-// The production repair of one boot.
-struct RepairService {
-  RepairService(Boot& boot, RegionIndex region)
-      : environment{boot.process,
-                    *boot.host,
-                    boot.lifecycle->get_store(),
-                    [&boot](ShardId shard_id) { return boot.host->find_replica_status(shard_id); },
-                    [&boot] { return boot.clock.read_clock(); },
-                    [](const StoreName&) { return true; }},
-        repairer(environment, region) {
-    boot.host->register_service(replication::ServiceId::kScrub, service);
-    start_after_replay(boot);
-  }
-
-  void start_after_replay(Boot& boot) {
-    if (boot.is_log_replayed) return repairer.start_repairs(list_loop_shards(0, 1));
-    boot.process.schedule_task(milliseconds(50), [this, &boot] { start_after_replay(boot); });
-  }
-
-  cluster::ScrubEnvironment environment;
-  cluster::ScrubService service{environment};
-  cluster::DamageRepairer repairer;
-};
-
-std::shared_ptr<const storage::KeyRangeSet> get_damaged_ranges(Node& node) {
-  storage::MemoryStore& store = node.get_boot() != nullptr ? *node.get_boot()->store : *node.get_disk().store;
-  return store.get_damage_repair().get_damage().ranges;
-}
 
 bool has_unindexed_gap(storage::FileSystem& files, const std::string& directory) {
   storage::LogControlFile control_file(files, directory);
@@ -64,14 +32,7 @@ bool has_unindexed_gap(storage::FileSystem& files, const std::string& directory)
 
 class DamageInjector {
  public:
-  explicit DamageInjector(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {
-    for (const auto& node : cluster.nodes) {
-      node->boot_listeners.emplace_back([](Node& booted) {
-        Boot& boot = *booted.get_boot();
-        boot.attachments.push_back(std::make_shared<RepairService>(boot, get_region(booted.get_id())));
-      });
-    }
-  }
+  explicit DamageInjector(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {}
 
   // Until `end_time`, in the background. Either each key keeps one intact copy, or each shard two.
   void damage_stores(Duration end_time, Duration max_gap, bool damages_all_replicas) {
@@ -228,24 +189,11 @@ Node* lose_unsynced_tail(Cluster& cluster) {
   return &cluster.get_node(recipient_id);
 }
 
-void check_repair(Cluster& cluster) {
-  const auto is_repaired = [&] {
-    return std::none_of(cluster.nodes.begin(), cluster.nodes.end(),
-                        [](const auto& node) { return get_damaged_ranges(*node) != nullptr; });
-  };
-  check_convergence(cluster);
-  if (cluster.simulator.run_until(is_repaired, seconds(60))) return;
-  std::vector<uint32_t> node_ids;
-  for (const auto& node : cluster.nodes) {
-    if (get_damaged_ranges(*node)) node_ids.push_back(to_underlying(node->get_id()));
-  }
-  throw Violation("P12: nodes {} do not repair their damaged ranges:{}", node_ids, cluster.find_divergence());
-}
-
 void run_workloads(Simulator& simulator, bool has_seals) {
   Cluster cluster(simulator, draw_cluster_options(simulator));
   RowWorkload workload(cluster);
   FaultInjector fault_injector(cluster, /*keeps_disks=*/true);
+  const RepairServices repair_services(cluster);
   DamageInjector damage_injector(cluster);
   const auto seal_workload = has_seals ? std::make_unique<SealWorkload>(cluster, /*isolates_origins=*/false) : nullptr;
   // Two damaged replicas cannot repair each other if a third needs a snapshot of them.

@@ -15,6 +15,7 @@
 #include "simulation/damage_scenario.h"
 #include "simulation/directory_scenario.h"
 #include "simulation/driver_scenario.h"
+#include "simulation/lost_votes_scenario.h"
 #include "simulation/membership_scenario.h"
 #include "simulation/outage_scenario.h"
 #include "simulation/scenario.h"
@@ -31,7 +32,8 @@ const std::map<std::string, void (*)(Simulator&)> kScenarios{
     {"serial", run_serial_scenario},           {"membership", run_membership_scenario},
     {"directory", run_directory_scenario},     {"schema_accident", run_schema_accident_scenario},
     {"outage", run_outage_scenario},           {"seal", run_seal_scenario},
-    {"seal_damage", run_seal_damage_scenario}};
+    {"seal_damage", run_seal_damage_scenario}, {"eviction", run_eviction_scenario},
+    {"lost_votes", run_lost_votes_scenario}};
 
 constexpr const char* kCqlScenarioName = "cql";
 

@@ -8,4 +8,7 @@ namespace tidemark::simulation {
 // further faults. Checks that they do, and that its return changes no answer.
 void run_outage_scenario(Simulator& simulator);
 
+// A replica is evicted, possibly during a move, and returns beside a lost disk or damaged table files.
+void run_eviction_scenario(Simulator& simulator);
+
 }  // namespace tidemark::simulation

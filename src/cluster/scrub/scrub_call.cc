@@ -15,6 +15,7 @@ absl::StatusOr<ScrubReply> decode_reply(const absl::StatusOr<replication::CallRe
   if (!is_parsed || reply.applied_before_size() != kReplicaCount || reply.applied_after_size() != kReplicaCount) {
     return absl::InternalError("malformed scrub reply");
   }
+  reply.set_epoch(result->epoch);
   return reply;
 }
 

@@ -37,6 +37,28 @@ absl::StatusOr<replication::ReplicaStatus> get_comparable_status(const ScrubEnvi
   return status;
 }
 
+// An outdated copy may have rows whose tombstones are purged, so it is a source only where the operator has accepted a
+// loss. Paxos state is merged without an acceptance.
+bool may_export_outdated_copy(ShardId shard_id, const ScrubRequest& request) {
+  const std::string_view start_key = decode_record_cursor(request.range().start_cursor()).key;
+  return request.operation() == ScrubRequest::OPERATION_EXPORT &&
+         request.damage_handling() == ScrubRequest::DAMAGE_HANDLING_EXPORT &&
+         std::ranges::none_of(std::array{kAcceptorStore, kSerialStore}, [&](const StoreName& store_name) {
+           const storage::KeyRange range = storage::get_store_range(shard_id, store_name);
+           return start_key >= range.start && start_key < range.end;
+         });
+}
+
+absl::StatusOr<replication::ReplicaStatus> get_source_status(const ScrubEnvironment& environment, ShardId shard_id,
+                                                             bool may_be_outdated) {
+  std::optional<replication::ReplicaStatus> status = environment.find_replica_status(shard_id);
+  if (!may_be_outdated || !status || status->phase != replication::ReplicaPhase::kOutdated)
+    return get_replicating_status(environment, shard_id);
+  // The receiver would wait for entries that can no longer commit.
+  status->logged = status->visible = status->applied;
+  return *std::move(status);
+}
+
 std::vector<storage::KeyRange> list_damage(const ScrubEnvironment& environment, const ScrubRequest& request) {
   const auto ranges = environment.store.get_damage_repair().get_damage().ranges;
   if (!ranges) return {};
@@ -82,18 +104,22 @@ void ScrubService::handle_call(replication::LocalReplica& replica, NodeId /*call
 }
 
 void ScrubService::handle_request(ShardId shard_id, ScrubRequest request, Callback<ScrubReply> on_done) {
-  const auto get_status =
-      request.damage_handling() == ScrubRequest::DAMAGE_HANDLING_FAIL ? get_comparable_status : get_replicating_status;
-  const absl::StatusOr<replication::ReplicaStatus> before = get_status(environment_, shard_id);
+  using enum replication::ReplicaPhase;
+  const bool is_repair = request.damage_handling() != ScrubRequest::DAMAGE_HANDLING_FAIL;
+  const auto get_status = [this, shard_id, is_repair, may_be_outdated = may_export_outdated_copy(shard_id, request)] {
+    return is_repair ? get_source_status(environment_, shard_id, may_be_outdated)
+                     : get_comparable_status(environment_, shard_id);
+  };
+  const absl::StatusOr<replication::ReplicaStatus> before = get_status();
   if (!before.ok()) {
     const std::optional<replication::ReplicaStatus> status = environment_.find_replica_status(shard_id);
     ScrubReply reply = make_error_reply(before.status());
-    reply.set_has_no_copy(status && status->phase == replication::ReplicaPhase::kJoining);
+    reply.set_has_no_copy(status && (status->phase == kJoining || (is_repair && status->phase == kOutdated)));
     return on_done(std::move(reply));
   }
-  ScrubCallback add_vectors = [this, get_status, shard_id, applied = before->applied,
+  ScrubCallback add_vectors = [get_status, applied = before->applied,
                                on_done = std::move(on_done)](absl::StatusOr<ScrubReply> reply) mutable {
-    const absl::StatusOr<replication::ReplicaStatus> after = get_status(environment_, shard_id);
+    const absl::StatusOr<replication::ReplicaStatus> after = get_status();
     if (!reply.ok() || !after.ok()) return on_done(make_error_reply(reply.ok() ? after.status() : reply.status()));
     reply->mutable_applied_before()->Assign(applied.begin(), applied.end());
     reply->mutable_applied_after()->Assign(after->applied.begin(), after->applied.end());
@@ -198,6 +224,9 @@ void ScrubService::import_chunk(ShardId shard_id, ScrubRequest request, ClockMic
   // The source had applied every tombstone up to the horizon at which the export was requested. Under a later horizon,
   // the chunk could restore a row whose tombstone has been purged here.
   if (status->purge_horizon != purge_horizon) return on_done(absl::AbortedError("the purge horizon has advanced"));
+  // That does not hold for a source that has yet to learn of its eviction.
+  if (source.epoch() != compute_epoch(status->holders))
+    return on_done(absl::AbortedError("the source knows other holders of the shard"));
   if (!covers_reply(status->applied, source)) {
     if (remaining_wait_count == 0) return on_done(absl::AbortedError("the replica lags behind the source"));
     environment_.scheduler.schedule_task(

@@ -69,12 +69,14 @@ Redundancy get_redundancy(const ReplicaState& outdated) {
       holder.generation, outdated.streams.get_committed(), outdated.streams.get_logged(),
       holder.disk_id != outdated.context.disk_evidence.get_disk_id());
   bool is_unique = false;
+  bool has_intact_copy = false;
   Vector merged_counts{};
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     if (is_voting(outdated, region)) ++voting_count;
     if (!is_covered_by(outdated, region)) continue;
     ++covering_count;
     const Peer& peer = outdated.peers[region];
+    has_intact_copy |= region == own_region || peer.is_intact;  // A successor has read the shard when it joined.
     raise_vector(merged_counts, peer.fork_counts);
     is_unique |=
         peer.has_skipped_own_entries || peer.fork_counts[own_region] < outdated.streams.get_fork_counts()[own_region];
@@ -82,7 +84,8 @@ Redundancy get_redundancy(const ReplicaState& outdated) {
   if (is_excluded && voting_count >= 2) return Redundancy::kUnique;
   if (covering_count < 2) return Redundancy::kUnknown;
   is_unique |= outdated.recoveries.has_unmerged_copy(holder.generation, merged_counts);
-  return is_unique ? Redundancy::kUnique : Redundancy::kRedundant;
+  if (is_unique) return Redundancy::kUnique;
+  return has_intact_copy ? Redundancy::kRedundant : Redundancy::kUnchecked;
 }
 
 }  // namespace tidemark::replication

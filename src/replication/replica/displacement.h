@@ -13,7 +13,8 @@ namespace tidemark::replication {
 
 enum class Redundancy : uint8_t {
   kUnknown,    // Fewer than two voting replicas have reported that they hold its entries.
-  kRedundant,  // Two voting replicas hold all its committed entries.
+  kUnchecked,  // Two have, but no replica has read the whole shard since; see IntegrityCheck.
+  kRedundant,  // Two voting replicas hold all its committed entries, and one replica has read all its rows.
   kUnique,     // The voting replicas continued without some of them.
 };
 

@@ -7,11 +7,6 @@
 #include "base/check.h"
 
 namespace tidemark::replication {
-namespace {
-
-constexpr uint64_t kEpochMultiplier = (uint64_t{1} << 21) + 1;
-
-}  // namespace
 
 void PeerSet::create_own_holder(const Holder& holder) {
   TIDEMARK_CHECK(own_holder_.disk_id == 0 && holder.disk_id != 0 && holder.generation == 0,
@@ -84,6 +79,7 @@ void PeerSet::record_status(const proto::Status& status, MonotonicTime now) {
   peer.mark_id_offset = status.mark_id_offset();
   peer.unclaimed_move_count =
       status.has_unclaimed_move_count() ? std::optional(status.unclaimed_move_count()) : std::nullopt;
+  peer.is_intact = !status.has_is_intact() || status.is_intact();
   peer.is_overloaded = status.is_overloaded();
   peer.flushed_closed_micros = std::max(peer.flushed_closed_micros, status.flushed_closed_micros());
   peer.closable_micros = status.closable_micros();
@@ -107,12 +103,6 @@ void PeerSet::load_state(const proto::ShardState& state) {
 void PeerSet::store_state(proto::ShardState& state) const {
   store_holders(holders_, state.mutable_holders());
   store_holder(own_holder_, *state.mutable_own_holder());
-}
-
-uint64_t PeerSet::get_epoch() const {
-  uint64_t epoch = 0;
-  for (const Holder& holder : holders_) epoch = epoch * kEpochMultiplier + holder.generation;
-  return epoch;
 }
 
 }  // namespace tidemark::replication

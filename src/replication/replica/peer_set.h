@@ -22,6 +22,7 @@ struct Peer {
   bool has_skipped_own_entries = false;  // A jump of its streams passed over entries that this replica has applied.
   bool has_checked_mark = false;         // Its log contains the disk mark that this replica remembers of it.
   bool is_overloaded = false;
+  bool is_intact = false;                        // As in proto::Status.
   uint64_t mark_id_offset = 0;                   // As in proto::Status.
   std::optional<uint32_t> unclaimed_move_count;  // As in proto::Status.
   MonotonicTime status_time;
@@ -90,8 +91,7 @@ class PeerSet {
   [[nodiscard]] const Holders& get_durable_holders() const { return durable_holders_; }
   // Whether this replica is the holder of its region.
   [[nodiscard]] bool is_own_holder_current() const { return holders_[own_region_] == own_holder_; }
-  // Changes with every holder.
-  [[nodiscard]] uint64_t get_epoch() const;
+  [[nodiscard]] uint64_t get_epoch() const { return compute_epoch(holders_); }
 
  private:
   const ShardId shard_id_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "replication/lease/floor_lease.h"
+#include "replication/replica/displacement.h"
 
 namespace tidemark::replication {
 namespace {
@@ -43,6 +44,8 @@ bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
   if (state_.streams.is_log_damaged()) state_.log_losses.record_peer_status(status);
   state_.snapshot_readers.record_status(sender_id, contact.applied, status.is_joined(), context_.scheduler.get_time());
   if (status.region() != context_.region || !state_.peers.is_own_holder_current()) update_peer(sender_id, status);
+  if (status.is_integrity_check_requested())
+    integrity_check_.handle_request([this, sender_id] { send_status(sender_id); });
   return true;
 }
 
@@ -194,6 +197,9 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   state_.recoveries.store_recoveries(*status.mutable_recoveries());
   status.set_has_skipped_recipient_entries(state_.streams.has_skipped(contact.applied));
   status.set_is_overloaded(context_.is_disk_overloaded());
+  status.set_is_integrity_check_requested(state_.lifecycle.get_phase() == ReplicaPhase::kOutdated &&
+                                          get_redundancy(state_) == Redundancy::kUnchecked);
+  status.set_is_intact(integrity_check_.is_intact());
   status.set_unclaimed_move_count(0);
   for (const RegionIndex region : get_other_regions(context_.region)) {
     const Holder& holder = state_.peers.get_holder(region);

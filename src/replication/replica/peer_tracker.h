@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "replication/replica/integrity_check.h"
 #include "replication/replica/origin.h"
 #include "replication/replica/replica_state.h"
 
@@ -51,6 +52,7 @@ class PeerTracker {
   ReplicaState& state_;
   Origin& origin_;
   HostContext& context_;
+  IntegrityCheck integrity_check_{state_};
   std::map<NodeId, Contact> contacts_;
   std::array<bool, kReplicaCount> is_foreign_{};  // By region.
   bool is_generation_contested_ = false;

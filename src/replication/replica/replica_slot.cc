@@ -27,11 +27,13 @@ void ReplicaSlot::create_replica() {
 }
 
 void ReplicaSlot::handle_call(NodeId sender_id, const CallRequestMessage& call) {
-  // The snapshots of a resynchronization or a rebuild may depend on the repair of a damaged range.
+  // The snapshots of a resynchronization or a rebuild may depend on the repair of a damaged range, and so may the
+  // deletion of an outdated copy.
   const auto can_answer = [this, service_id = call.service_id] {
     const Lifecycle& lifecycle = get_state().lifecycle;
     if (service_id != ServiceId::kScrub) return lifecycle.is_active();
-    return lifecycle.is_replicating() || lifecycle.get_phase() == ReplicaPhase::kJoining;
+    return lifecycle.is_replicating() || lifecycle.get_phase() == ReplicaPhase::kJoining ||
+           lifecycle.get_phase() == ReplicaPhase::kOutdated;
   };
   const auto send_reply = [this, can_answer, sender_id, request_id = call.request_id,
                            epoch = get_state().peers.get_epoch()](bool is_refused, std::string_view payload) {

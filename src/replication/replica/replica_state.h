@@ -79,6 +79,7 @@ class ReplicaState {
   RecoveryHistory recoveries;
   ClockMicros max_purge_horizon = 0;           // See ShardState.purge_horizon.
   std::bitset<kReplicaCount> evictable_peers;  // See AbsenceMonitor.
+  bool is_checking_integrity = false;          // See IntegrityCheck.
   LogLosses log_losses;
   SnapshotDemand snapshot_demand;
   SnapshotReaders snapshot_readers;

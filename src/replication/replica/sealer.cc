@@ -124,7 +124,10 @@ void Sealer::log_records() {
 }
 
 void Sealer::advance_seals() {
-  if (state_.lifecycle.is_replicating()) adopt_term();
+  // An eviction follows a seal. The entries that it has voided must not count as writes that only this copy holds.
+  const bool is_evicted =
+      state_.lifecycle.get_phase() == ReplicaPhase::kOutdated && state_.peers.get_holder(context_.region).is_evicted();
+  if (state_.lifecycle.is_replicating() || is_evicted) adopt_term();
   for (const RegionIndex stream : get_other_regions(context_.region)) {
     advance_attempt(stream);
     settle_seal(stream);

@@ -56,8 +56,9 @@ class ScrubTest : public testing::Test, public replication::ShardClient {
     process_.schedule_task(1ms, [=, this, on_done = std::move(on_done)]() mutable {
       if (request.operation() == ScrubRequest::OPERATION_EXPORT && on_export_) on_export_();
       replicas_[call.replica].service.handle_request(
-          shard_id, request, [on_done = std::move(on_done)](const ScrubReply& reply) mutable {
-            on_done(replication::CallReply{.payload = reply.SerializeAsString()});
+          shard_id, request, [this, call, on_done = std::move(on_done)](const ScrubReply& reply) mutable {
+            on_done(replication::CallReply{compute_epoch(replicas_[call.replica].status.holders),
+                                           reply.SerializeAsString()});
           });
     });
   }
@@ -123,6 +124,20 @@ TEST_F(ScrubTest, DoesNotCopyQuarantinedStore) {
   const RangeComparison comparison = compare_shard();
   EXPECT_EQ(comparison.replies[0]->row_count() + comparison.replies[2]->row_count(), 0);
   EXPECT_EQ(comparison.replies[1]->row_count(), 1);
+}
+
+// K1162.
+TEST_F(ScrubTest, DoesNotCopyFromReplicaThatIsUnawareOfItsEviction) {
+  apply_entry(2, 1, "deleted and purged");
+  replicas_[0].status.applied[0] = 2;
+  replicas_[0].status.holders[2] = {.generation = 1, .disk_id = replication::kEvictedDiskId};
+  ScrubRequest request;
+  request.set_operation(ScrubRequest::OPERATION_REPAIR);
+  request.set_source_region(2);
+  ScrubReply reply;
+  replicas_[0].service.handle_request(kShard, request, [&](ScrubReply result) { reply = std::move(result); });
+  simulator_.run_for(1s);
+  EXPECT_EQ(reply.error(), "the source knows other holders of the shard");
 }
 
 TEST_F(ScrubTest, LagIsNoDifference) {
