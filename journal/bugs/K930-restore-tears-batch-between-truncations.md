@@ -26,4 +26,5 @@ generation, applies it to the one that spans its version. With a history, a batc
 
 ## Cost
 
-A second history row for each part of a recovered or stale batch over several tables.
+A second history row for each part of a recovered or stale batch over several tables. The archiver of release 0.6 would take it for a removal notice, so it needs
+format 6 (`ArchiverTest.Format5HasNoMovablePart`).

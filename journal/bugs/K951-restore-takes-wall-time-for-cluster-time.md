@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** the audit, after a power loss
-- **Test:** `ArchiverTest.TimesAreThoseOfTheWallClocks`
+- **Test:** `ArchiverTest.TimesOfForgottenEpochsAreRefused`
 
 ## Symptom
 

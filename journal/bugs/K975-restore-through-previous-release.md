@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester who aimed at features that meet
-- **Test:** `tests/upgrade/test_backup_releases.py::test_previous_release_takes_no_schema_of_format_5`
+- **Test:** `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target`
 
 ## Symptom
 
@@ -15,4 +15,4 @@ Only the nodes checked whether a descriptor needs format 5, and those of release
 
 ## Fix
 
-The manifest of such a backup has version 3, which the command of release 0.5 refuses. The current command refuses it by name unless the target's format is 5.
+At first, the command listed the features of format 5 in the schema. The rule of [F27](F27-restore-into-mixed-cluster.md) has replaced that list.

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "backup/compression.h"
+#include "backup/format_check.h"
 #include "base/status_macros.h"
 #include "storage/file_system.h"
 
@@ -18,6 +19,8 @@ namespace {
 using storage::get_posix_file_system;
 
 constexpr uint32_t kFormatVersion = 1;
+// Release 0.6 would ignore cluster_format.
+constexpr uint32_t kClusterFormatVersion = 2;
 // No keyspace's name has a hyphen.
 constexpr const char* kLabelName = "tidemark-archive";
 constexpr const char* kHeadName = "head";
@@ -75,9 +78,8 @@ absl::StatusOr<net::FileDescriptor> ArchiveStore::open_for_writing(const std::st
       return absl::FailedPreconditionError(
           fmt::format("the directory {:?} is neither empty nor an archive", directory_));
     ArchiveLabel label;
-    label.set_format_version(kFormatVersion);
     label.set_cluster_id(cluster_id);
-    TIDEMARK_RETURN_IF_ERROR(ArchiveStore(directory_).write_message(kLabelName, label));
+    TIDEMARK_RETURN_IF_ERROR(ArchiveStore(directory_).write_label(label));
   }
   TIDEMARK_ASSIGN_OR_RETURN(const ArchiveLabel label, read_label());
   if (label.cluster_id() == cluster_id) return lock;
@@ -90,9 +92,14 @@ absl::StatusOr<ArchiveLabel> ArchiveStore::read_label() const {
     return absl::NotFoundError(fmt::format("{:?} is no result of `tidemark archive`", directory_));
   ArchiveLabel label;
   TIDEMARK_RETURN_IF_ERROR(read_message(kLabelName, label));
-  if (label.format_version() == kFormatVersion) return label;
-  return absl::FailedPreconditionError(fmt::format("the archive has format version {}, but this release reads only {}",
-                                                   label.format_version(), kFormatVersion));
+  TIDEMARK_RETURN_IF_ERROR(
+      check_file_format("archive", label.format_version(), kClusterFormatVersion, label.cluster_format()));
+  return label;
+}
+
+absl::Status ArchiveStore::write_label(ArchiveLabel label) {
+  label.set_format_version(label.cluster_format() >= format::kFormat6 ? kClusterFormatVersion : kFormatVersion);
+  return write_message(kLabelName, label);
 }
 
 absl::StatusOr<std::vector<Series>> ArchiveStore::list_series(const std::string& keyspace_name) const {

@@ -29,6 +29,11 @@ class ArchiveStore {
   // Creates the archive if the directory is missing or empty, and excludes other writers until the result is closed.
   [[nodiscard]] absl::StatusOr<net::FileDescriptor> open_for_writing(const std::string& cluster_id) const;
 
+  // Fails unless the directory is an archive that this release reads.
+  [[nodiscard]] absl::StatusOr<ArchiveLabel> read_label() const;
+  // Durable. Sets the format version.
+  absl::Status write_label(ArchiveLabel label);
+
   // Of every keyspace if `keyspace_name` is empty.
   [[nodiscard]] absl::StatusOr<std::vector<Series>> list_series(const std::string& keyspace_name) const;
 
@@ -48,7 +53,6 @@ class ArchiveStore {
  private:
   absl::Status write_message(const std::string& name, const google::protobuf::MessageLite& message);
   absl::Status read_message(const std::string& name, google::protobuf::MessageLite& message) const;
-  [[nodiscard]] absl::StatusOr<ArchiveLabel> read_label() const;
 
   std::string directory_;
   std::atomic<uint64_t> written_bytes_ = 0;

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
-#include "backup/required_format.h"
+#include "backup/format_check.h"
 #include "backup/store.h"
 #include "base/status_macros.h"
 #include "catalog/recovery_ids.h"
@@ -18,8 +18,8 @@ using storage::get_posix_file_system;
 constexpr uint32_t kFormatVersion = 1;
 // Release 0.4 would restore the columns with derived ids as empty.
 constexpr uint32_t kDerivedIdFormatVersion = 2;
-// Release 0.5 would restore a counter table as an ordinary one.
-constexpr uint32_t kFormat5SchemaVersion = 3;
+// Release 0.6 would ignore cluster_format.
+constexpr uint32_t kClusterFormatVersion = 3;
 constexpr const char* kManifestName = "manifest";
 constexpr const char* kPlanName = "plan";
 
@@ -97,7 +97,7 @@ std::string get_staging_directory(const std::string& directory, uint32_t node_id
 absl::Status write_manifest(const std::string& directory, Manifest manifest) {
   const bool has_derived_ids = std::ranges::any_of(manifest.schema().tables(), catalog::has_derived_attribute_ids);
   manifest.set_format_version(has_derived_ids ? kDerivedIdFormatVersion : kFormatVersion);
-  if (!find_format_5_feature(manifest.schema()).empty()) manifest.set_format_version(kFormat5SchemaVersion);
+  if (manifest.cluster_format() >= format::kFormat6) manifest.set_format_version(kClusterFormatVersion);
   TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().sync_directory(directory));
   return write_message(directory, kManifestName, manifest);
 }
@@ -113,11 +113,9 @@ absl::StatusOr<Manifest> read_manifest(const std::string& directory) {
         fmt::format("{:?} has no manifest: it is not a backup, or the backup was interrupted", directory));
   }
   TIDEMARK_ASSIGN_OR_RETURN(Manifest manifest, read_message<Manifest>(directory + "/" + kManifestName));
-  if (manifest.format_version() >= kFormatVersion && manifest.format_version() <= kFormat5SchemaVersion)
-    return manifest;
-  return absl::FailedPreconditionError(
-      fmt::format("the backup has format version {}, but this release reads only {} to {}", manifest.format_version(),
-                  kFormatVersion, kFormat5SchemaVersion));
+  TIDEMARK_RETURN_IF_ERROR(
+      check_file_format("backup", manifest.format_version(), kClusterFormatVersion, manifest.cluster_format()));
+  return manifest;
 }
 
 }  // namespace tidemark::backup

@@ -1,21 +1,31 @@
-// Converts between the wall clock times that an operator names and the cluster times in an archive.
+// Converts between the wall clock times that an operator types or reads, and cluster times.
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "backup/archive.pb.h"
 #include "base/ids.h"
+#include "cluster/cluster_record.h"
 
 namespace tidemark::backup {
 
+// Oldest first. The first also stands for earlier times, and an empty list for the offset zero.
 using WallOffsets = google::protobuf::RepeatedPtrField<WallOffset>;
 
-// `series` has the offsets up to its fetched_micros, and `latest` were read afterwards.
-void record_wall_offsets(const WallOffsets& latest, Series& series);
+// Those of the agreed timestamp epochs, of which the record keeps only the latest.
+WallOffsets list_wall_offsets(const cluster::ClusterRecord& record);
 
-// Returns nullopt if the offset at that time is unknown.
-std::optional<ClockMicros> convert_to_cluster_time(const WallOffsets& offsets, ClockMicros wall_micros);
+// `latest` were read after `end_micros`.
+void record_wall_offsets(const WallOffsets& latest, ClockMicros end_micros, Series& series);
 
-ClockMicros convert_to_wall_time(const WallOffsets& offsets, ClockMicros cluster_micros);
+// Returns the cluster times that `wall_micros` may denote: several if the wall clocks stepped around that time.
+std::vector<ClockMicros> list_cluster_times(const WallOffsets& offsets, ClockMicros wall_micros);
+
+// Returns the cluster time minus the wall clock time.
+int64_t find_wall_offset(const WallOffsets& offsets, ClockMicros cluster_micros);
+
+inline ClockMicros convert_to_wall_time(const WallOffsets& offsets, ClockMicros cluster_micros) {
+  return cluster_micros - find_wall_offset(offsets, cluster_micros);
+}
 
 }  // namespace tidemark::backup

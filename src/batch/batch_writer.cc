@@ -261,6 +261,9 @@ Coroutine<WriteResult> BatchWriter::redirect_parts(Version version, std::shared_
   const auto record_result = [&](const WriteResult& write) { has_failed |= write.outcome != Outcome::kSuccess; };
   for (const Part& part : *parts) {
     const auto successor = successors.find(get_store_name(part));
+    // The archiver of release 0.6 would take a movable part for a removal notice.
+    if (successor == successors.end() && (format_gate_ == nullptr || !format_gate_->is_active(format::kFormat6)))
+      continue;
     std::optional<std::string> mutation = successor != successors.end()
                                               ? replace_store_name(part.mutation, successor->second)
                                               : make_history_mutation(part.mutation, HistoryKind::kMovablePart);

@@ -7,6 +7,7 @@
 
 #include "base/coroutine.h"
 #include "batch/intent.h"
+#include "format/format_gate.h"
 
 namespace tidemark::batch {
 
@@ -23,16 +24,17 @@ using SuccessorLookup =
 class BatchWriter {
  public:
   // `assign_version` returns nullopt while the clock is not synchronized. Without `find_successor`, every fenced
-  // part is discarded.
+  // part is discarded. Without `format_gate`, which must outlive this object, no part is stored as movable.
   BatchWriter(replication::ShardClient& shard_client, std::function<std::optional<Version>()> assign_version,
-              SuccessorLookup find_successor = nullptr)
+              SuccessorLookup find_successor = nullptr, const format::FormatGate* format_gate = nullptr)
       : shard_client_(shard_client),
         assign_version_(std::move(assign_version)),
-        find_successor_(std::move(find_successor)) {}
+        find_successor_(std::move(find_successor)),
+        format_gate_(format_gate) {}
 
   // As `other`, but writes through `shard_client`.
   BatchWriter(replication::ShardClient& shard_client, const BatchWriter& other)
-      : BatchWriter(shard_client, other.assign_version_, other.find_successor_) {}
+      : BatchWriter(shard_client, other.assign_version_, other.find_successor_, other.format_gate_) {}
 
   // `parts` is not empty, and its mutations carry `version`. After kSuccess every part is durable, or its store was
   // fenced after the batch began. After Effect::kUnknown all parts take effect eventually, or none.
@@ -62,6 +64,7 @@ class BatchWriter {
   replication::ShardClient& shard_client_;
   std::function<std::optional<Version>()> assign_version_;
   SuccessorLookup find_successor_;
+  const format::FormatGate* format_gate_;
 };
 
 }  // namespace tidemark::batch

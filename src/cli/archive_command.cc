@@ -85,8 +85,6 @@ absl::Status run_archive(Options options) {
   options.archiver.keyspace_name = transfer.keyspace_name;
   options.archiver.thread_count = transfer.concurrency;
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(transfer));
-  if (!client->is_format_active(format::kFormat5))
-    return absl::FailedPreconditionError("an archive needs format 5; run 'tidemark upgrade finalize' first");
   const std::unique_ptr<ArchiveSource> source = create_archive_source(*client, transfer.keyspace_name);
   backup::ArchiveStore store(transfer.directory);
   TIDEMARK_ASSIGN_OR_RETURN(const auto lock, store.open_for_writing(client->get_cluster_id()));

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "backup/backup_files.h"
+#include "backup/wall_offsets.h"
 #include "cli/backup/schema_reader.h"
 #include "cli/backup/snapshot_copier.h"
 #include "cli/backup/transfer_report.h"
@@ -35,6 +36,10 @@ absl::Status write_plan(ClusterClient& client, const TransferOptions& options, c
   if (!options.keyspace_name.empty()) TIDEMARK_RETURN_IF_ERROR(select_keyspace(schema, options.keyspace_name));
   const auto elapsed = std::chrono::ceil<std::chrono::microseconds>(std::chrono::steady_clock::now() - start_time);
   manifest.set_start_time_micros(client.estimate_cluster_time() - elapsed.count());
+  TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, client.fetch_record());
+  manifest.set_cluster_format(record.active_format());
+  manifest.set_wall_offset_micros(
+      backup::find_wall_offset(backup::list_wall_offsets(record), manifest.start_time_micros()));
   std::random_device random;
   manifest.set_backup_id(std::uniform_int_distribution<uint64_t>()(random));
   manifest.set_cluster_name(client.get_cluster_name());

@@ -30,6 +30,7 @@ struct Options {
   std::string scratch_directory;
   bool has_concurrency = false;  // --concurrency was given.
   bool verifies_only = false;
+  bool is_cluster_time = false;
   bool returns_withdrawn_access = false;
 };
 
@@ -164,6 +165,17 @@ absl::Status change_cluster(ClusterClient& client, SchemaRestorer& restorer, con
   return restorer.finish_keyspaces(report);
 }
 
+// A node of an older release would accept the descriptors, and drop the fields that it does not know.
+absl::Status check_target_format(ClusterClient& client, const backup::Manifest& manifest) {
+  const format::FormatVersion required_format = std::max(manifest.cluster_format(), format::kOldestActiveFormat);
+  TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, client.fetch_record());
+  if (record.active_format() >= required_format) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the restore needs format {}, but the cluster is in format {}; upgrade it and run 'tidemark upgrade "
+                  "finalize' first",
+                  required_format, record.active_format()));
+}
+
 absl::Status restore_backup(const Options& options) {
   const TransferOptions& transfer = options.transfer;
   TIDEMARK_ASSIGN_OR_RETURN(backup::Manifest manifest, backup::read_manifest(transfer.directory));
@@ -177,6 +189,7 @@ absl::Status restore_backup(const Options& options) {
   }
   if (transfer.admin.url.empty()) return absl::InvalidArgumentError(kAdminRequiredMessage);
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(transfer));
+  TIDEMARK_RETURN_IF_ERROR(check_target_format(*client, manifest));
   TIDEMARK_RETURN_IF_ERROR(verify_files(options, manifest, report));
   SchemaRestorer restorer(*client, manifest, make_restore_id(options, manifest), options.returns_withdrawn_access);
   TIDEMARK_RETURN_IF_ERROR(restorer.check_target());
@@ -198,6 +211,7 @@ absl::StatusOr<ClockMicros> parse_time(const std::string& text) {
 absl::Status restore_archive(Options options) {
   ReplayOptions replay{options.transfer.directory, options.transfer.keyspace_name, options.table_names};
   replay.thread_count = options.transfer.concurrency;
+  replay.is_cluster_time = options.is_cluster_time;
   TIDEMARK_ASSIGN_OR_RETURN(replay.time_micros, parse_time(options.time_text));
   if (!options.verifies_only) {
     if (options.transfer.admin.url.empty()) return absl::InvalidArgumentError(kAdminRequiredMessage);
@@ -243,6 +257,9 @@ void add_restore_command(CLI::App& app) {
   command.add_option("--at", options->time_text, "Restore from an archive, as of this RFC 3339 time")
       ->needs("--keyspace")
       ->check([](const std::string& text) { return std::string(parse_time(text).status().message()); });
+  command
+      .add_flag("--cluster-time", options->is_cluster_time, "--at is no wall clock time, but a time as in WRITETIME")
+      ->needs("--at");
   command
       .add_option("--scratch-directory", options->scratch_directory,
                   "Where --at merges the rows; by default, the directory for temporary files")

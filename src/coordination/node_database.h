@@ -96,7 +96,7 @@ class NodeDatabase final : public Database {
         return environment_.clock.read_reference().latest / std::chrono::microseconds(1);
       }};
   batch::BatchWriter batch_writer_{guarded_client_, [this] { return assign_removal_version(); },
-                                   environment_.find_successor};
+                                   environment_.find_successor, &environment_.format_gate};
 };
 
 }  // namespace tidemark::coordination

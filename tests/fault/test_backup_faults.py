@@ -11,7 +11,6 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.error import HTTPError
-from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 from cassandra.cluster import Session
@@ -47,9 +46,7 @@ def pause_after_first_file(backup: subprocess.Popen[bytes], directory: Path, pat
 
 
 def post_request(cluster: LocalCluster, name: str, **fields: object) -> None:
-    url = f"{cluster.nodes[0].admin_url}/v1/backup/{name}"
-    request = Request(url, json.dumps({"snapshot_id": 1, **fields}).encode(), {"Content-Type": "application/json"})
-    build_opener(ProxyHandler({})).open(request, timeout=60).close()
+    cluster.fetch_admin_page(f"/v1/backup/{name}", json_body=json.dumps({"snapshot_id": 1, **fields}).encode())
 
 
 def run_snapshot_steps(cluster: LocalCluster, step_count: int) -> None:

@@ -224,7 +224,8 @@ class LocalCluster:
         """With `json_body`, the request is a POST."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         opener.addheaders = [("Authorization", f"Bearer {self.admin_token}")] if self.admin_token else []
-        headers = {"Content-Type": "application/json"} if json_body else {}
+        # Names a format that no cluster exceeds, as the newest program would.
+        headers = {"Content-Type": "application/json", "Tidemark-Format": "1000"} if json_body else {}
         request = urllib.request.Request(self.nodes[index].admin_url + path, json_body, headers)
         with opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
             return response.read().decode()

@@ -118,28 +118,38 @@ absl::StatusOr<Series> select_series(const backup::ArchiveStore& archive, Replay
   }
   std::ranges::sort(all_series, {},
                     [](const Series& series) { return std::pair(series.recovery_sum(), series.end_micros()); });
-  bool is_offset_unknown = false;
-  // Intervals overlap only if a recovery has set the cluster time back.
-  for (auto series = all_series.rbegin(); series != all_series.rend(); ++series) {
-    const std::optional<ClockMicros> time_micros =
-        backup::convert_to_cluster_time(series->wall_offsets(), options.time_micros);
-    is_offset_unknown |= !time_micros;
-    if (!time_micros || find_base_copy(*series, *time_micros) == nullptr) continue;
-    options.time_micros = *time_micros;
-    return std::move(*series);
+  const Series* selected = nullptr;
+  std::set<ClockMicros> cluster_times;
+  // Intervals overlap only if a recovery has set the cluster time back. The later series then wins.
+  for (const Series& series : all_series) {
+    const std::vector<ClockMicros> times = options.is_cluster_time
+                                               ? std::vector{options.time_micros}
+                                               : backup::list_cluster_times(series.wall_offsets(), options.time_micros);
+    if (std::ranges::none_of(times, [&](ClockMicros micros) { return find_base_copy(series, micros); })) continue;
+    if (selected != nullptr && selected->recovery_sum() != series.recovery_sum()) cluster_times.clear();
+    cluster_times.insert(times.begin(), times.end());
+    selected = &series;
   }
-  if (is_offset_unknown) {
+  if (cluster_times.size() > 1) {
+    std::vector<std::string> texts;
+    std::ranges::transform(cluster_times, std::back_inserter(texts), backup::format_time);
     return absl::OutOfRangeError(
-        fmt::format("the wall clocks changed around {} while no archiver ran; select an earlier or later time",
-                    backup::format_time(options.time_micros)));
+        fmt::format("{} is ambiguous, because the wall clocks stepped around that time; select another time, or pass "
+                    "--cluster-time with --at {}",
+                    backup::format_time(options.time_micros), fmt::join(texts, " or ")));
+  }
+  if (selected != nullptr) {
+    options.time_micros = *cluster_times.begin();
+    return *selected;
   }
   std::vector<std::string> intervals;
   for (const Series& series : all_series) {
-    const auto format_wall_time = [&](ClockMicros micros) {
-      return backup::format_time(backup::convert_to_wall_time(series.wall_offsets(), micros));
+    const auto format_bound = [&](ClockMicros micros) {
+      return backup::format_time(options.is_cluster_time ? micros
+                                                         : backup::convert_to_wall_time(series.wall_offsets(), micros));
     };
-    intervals.push_back(fmt::format("from {} to {}{}", format_wall_time(series.base_copies(0).end_micros()),
-                                    format_wall_time(series.end_micros()),
+    intervals.push_back(fmt::format("from {} to {}{}", format_bound(series.base_copies(0).end_micros()),
+                                    format_bound(series.end_micros()),
                                     series.end_reason().empty() ? "" : " (then " + series.end_reason() + ")"));
   }
   return absl::OutOfRangeError(fmt::format("{} is outside the archive, which holds keyspace {} {}",
@@ -259,7 +269,15 @@ class Replay {
 absl::Status replay_archive(ReplayOptions options, const std::string& output_directory) {
   const backup::ArchiveStore archive(options.archive_directory);
   TIDEMARK_ASSIGN_OR_RETURN(const Series series, select_series(archive, options));
+  if (!options.is_cluster_time && options.time_micros > series.wall_offsets_end_micros()) {
+    fmt::print(stderr,
+               "warning: release 0.6 has archived this time without its wall offset, so --at is off by any "
+               "earlier step of the nodes' wall clocks\n");
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const backup::ArchiveLabel label, archive.read_label());
   backup::Manifest manifest;
+  manifest.set_cluster_format(label.cluster_format());
+  manifest.set_wall_offset_micros(backup::find_wall_offset(series.wall_offsets(), options.time_micros));
   TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(),
                             get_schema_at(series, options.time_micros, options.table_names));
   // A repeated command continues the same restore.

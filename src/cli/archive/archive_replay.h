@@ -16,6 +16,7 @@ struct ReplayOptions {
   std::set<std::string> table_names;  // Empty: all.
   ClockMicros time_micros = 0;
   size_t thread_count = 16;
+  bool is_cluster_time = false;  // Otherwise time_micros is a wall clock time.
 };
 
 // Writes the backup into the empty `output_directory`. Fails with a message that names the archived intervals if the

@@ -24,6 +24,8 @@ class ClusterSource final : public ArchiveSource {
     if (time_micros > now_micros) std::this_thread::sleep_for(std::chrono::microseconds(time_micros - now_micros));
   }
 
+  absl::StatusOr<cluster::ClusterRecord> fetch_record() override { return client_.fetch_record(); }
+
   absl::StatusOr<backup::Schema> read_schema() override {
     client_.refresh_status();
     return cli::read_schema(client_, keyspace_name_, RoleSelection::kNone, nullptr, UnfinishedDrops::kList);

@@ -17,6 +17,8 @@ class ArchiveSource {
   virtual absl::StatusOr<ClockMicros> read_clock() = 0;
   virtual void wait_until(ClockMicros time_micros) = 0;
 
+  virtual absl::StatusOr<cluster::ClusterRecord> fetch_record() = 0;
+
   // A strong read, which includes unfinished drops.
   virtual absl::StatusOr<backup::Schema> read_schema() = 0;
 

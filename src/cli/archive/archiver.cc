@@ -59,6 +59,7 @@ struct Round {
   ClockMicros end_micros = 0;  // Of the fetched history, which thus has the notice of whatever `schemas` lack.
   FetchResult fetched;
   std::map<uint64_t, backup::Schema> later_schemas;
+  backup::WallOffsets wall_offsets;
 };
 
 // Returns why the fetched history may be incomplete, or an empty string.
@@ -86,7 +87,7 @@ void extend_series(const Round& round, Series& series) {
   const FetchedHistory& history = round.fetched.histories.at(series.keyspace().keyspace_id());
   series.set_recovery_sum(round.fetched.recovery_sum);
   series.set_segment_count(history.segment_count);
-  record_wall_offsets(round.fetched.wall_offsets, series);
+  record_wall_offsets(round.wall_offsets, round.end_micros, series);
   series.set_fetched_micros(round.end_micros);
   const backup::Schema* schema = find_schema(round.schemas, series);
   const backup::Schema* later_schema = find_schema(round.later_schemas, series);
@@ -120,9 +121,10 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   Round round;
   TIDEMARK_ASSIGN_OR_RETURN(round.start_micros, source_.read_clock());
   TIDEMARK_ASSIGN_OR_RETURN(round.schemas, read_schemas());
+  ArchiveProgress progress{.archived_micros = round.start_micros};
+  TIDEMARK_ASSIGN_OR_RETURN(progress.wall_offsets, check_cluster_record());
   TIDEMARK_RETURN_IF_ERROR(start_new_series(round.schemas, round.start_micros));
   TIDEMARK_RETURN_IF_ERROR(remove_old_series(round.start_micros));
-  ArchiveProgress progress{.archived_micros = round.start_micros};
   if (open_series_.empty()) return progress;
 
   TIDEMARK_ASSIGN_OR_RETURN(round.end_micros, source_.read_clock());
@@ -135,6 +137,8 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   TIDEMARK_ASSIGN_OR_RETURN(round.fetched,
                             fetch_history(source_, store_, open_series_, round.end_micros, options_.thread_count));
   TIDEMARK_ASSIGN_OR_RETURN(round.later_schemas, read_schemas());
+  TIDEMARK_ASSIGN_OR_RETURN(round.wall_offsets, check_cluster_record());
+  progress.wall_offsets = round.wall_offsets;
 
   std::vector<Series*> changed_series;
   listed_stores_.clear();
@@ -170,7 +174,6 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   TIDEMARK_RETURN_IF_ERROR(
       run_parallel_steps("Writing heads", changed_series.size(), options_.thread_count,
                          [&](size_t index) { return store_series(*changed_series[index], round.start_micros); }));
-  progress.wall_offsets = round.fetched.wall_offsets;
   progress.has_due_base_copy = !listed_stores_.empty();
   std::erase_if(open_series_, [this](const auto& entry) {
     if (!entry.second.end_reason().empty()) ended_series_.push_back(entry.second);
@@ -179,7 +182,21 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   return progress;
 }
 
+absl::StatusOr<backup::WallOffsets> Archiver::check_cluster_record() {
+  TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, source_.fetch_record());
+  if (const std::string cluster_id = fmt::format("{:016x}", record.cluster_id()); cluster_id != label_.cluster_id()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the archive is that of cluster {}, but the nodes now belong to {}", label_.cluster_id(), cluster_id));
+  }
+  if (record.active_format() > label_.cluster_format()) {
+    label_.set_cluster_format(record.active_format());
+    TIDEMARK_RETURN_IF_ERROR(store_.write_label(label_));
+  }
+  return backup::list_wall_offsets(record);
+}
+
 absl::Status Archiver::load_series() {
+  TIDEMARK_ASSIGN_OR_RETURN(label_, store_.read_label());
   TIDEMARK_ASSIGN_OR_RETURN(std::vector<Series> all_series, store_.list_series(options_.keyspace_name));
   for (Series& series : all_series) {
     TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));

@@ -47,6 +47,8 @@ class Archiver {
   };
 
   absl::Status load_series();
+  // Makes the label name the cluster's format, before a head counts anything that was read so far. Returns the offsets.
+  absl::StatusOr<backup::WallOffsets> check_cluster_record();
   absl::StatusOr<Schemas> read_schemas();
   absl::Status start_new_series(const Schemas& schemas, ClockMicros now_micros);
   absl::StatusOr<backup::Series> create_series(const catalog::KeyspaceDescriptor& keyspace, ClockMicros now_micros);
@@ -63,6 +65,7 @@ class Archiver {
   backup::ArchiveStore& store_;
   const ArchiverOptions options_;
   bool is_loaded_ = false;
+  backup::ArchiveLabel label_;
   ClockMicros last_copy_end_micros_ = 0;
   std::map<uint64_t, backup::Series> open_series_;  // By keyspace id.
   std::vector<backup::Series> ended_series_;

@@ -67,11 +67,9 @@ class HistoryFetcher {
 
   absl::Status fetch_shard(ShardId shard_id) {
     uint64_t recovery_number = 0;
-    backup::WallOffsets wall_offsets;
     for (RecordScan scan = make_history_scan(shard_id, start_micros_, end_micros_); !scan.is_finished();) {
       TIDEMARK_ASSIGN_OR_RETURN(const backup::ArchiveReadReply reply, scan.read_chunks(source_));
       recovery_number = std::max(recovery_number, reply.recovery_number());
-      wall_offsets = reply.wall_offsets();
       for (const std::string& chunk : reply.chunks()) {
         TIDEMARK_ASSIGN_OR_RETURN(const auto records, storage::decode_chunk(shard_id, chunk));
         for (const storage::ChunkRecord& record : records) TIDEMARK_RETURN_IF_ERROR(add_record(shard_id, record));
@@ -79,7 +77,6 @@ class HistoryFetcher {
     }
     const MutexLock lock(mutex_);
     result_.recovery_sum += recovery_number;
-    if (!wall_offsets.empty()) result_.wall_offsets = std::move(wall_offsets);
     return absl::OkStatus();
   }
 

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "backup/archive_store.h"
-#include "backup/wall_offsets.h"
 #include "catalog/removal_notice.pb.h"
 #include "cli/archive/archive_source.h"
 #include "model/store_name.h"
@@ -21,8 +20,7 @@ struct FetchedHistory {
 struct FetchResult {
   std::map<uint64_t, FetchedHistory> histories;  // By keyspace id.
   uint64_t recovery_sum = 0;
-  backup::WallOffsets wall_offsets;  // As of a read that followed the closure.
-  ClockMicros clock_micros = 0;      // After the last read.
+  ClockMicros clock_micros = 0;  // After the last read.
 };
 
 // Makes the closed timestamps of all shards pass the present, which is at least `end_micros`.

@@ -81,7 +81,6 @@ std::vector<SchemaChange> AccessPlanner::plan_creations(const backup::Schema& so
     if (target_roles_.contains(role.name())) continue;
     const char* reason = dropped_names.contains(role.name()) ? "it was dropped"
                          : has_later_backup                  ? "the cluster has the roles of a later backup"
-                         : !options_.has_role_history        ? "a drop is not detected before 'upgrade finalize'"
                                                              : nullptr;
     if (reason != nullptr && !options_.returns_withdrawn_access) {
       report_.add_warnings(
@@ -107,7 +106,7 @@ std::vector<SchemaChange> AccessPlanner::plan_privileges(const RoleDescriptor& r
   }
   std::vector<SchemaChange> changes;
   if (role.is_superuser() && !target.is_superuser()) {
-    if (!options_.has_role_history || may_be_withdrawn(role, target, Privilege::kSuperuser, options_)) {
+    if (may_be_withdrawn(role, target, Privilege::kSuperuser, options_)) {
       report_.add_warnings(
           fmt::format("the role {:?} did not receive superuser status, which may have been withdrawn", role.name()));
     } else {

@@ -13,7 +13,6 @@ namespace tidemark::cli {
 struct AccessOptions {
   uint64_t backup_micros = 0;
   bool returns_withdrawn_access = false;
-  bool has_role_history = false;  // The target lists its dropped roles, and accepts SchemaChange::make_superuser.
 };
 
 class AccessPlanner {

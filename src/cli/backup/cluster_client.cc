@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <optional>
+#include <random>
 #include <thread>
 #include <tuple>
 
@@ -17,9 +18,17 @@ using std::chrono::steady_clock;
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kRefreshInterval = std::chrono::seconds(5);
+constexpr Duration kRecordTimeout = std::chrono::seconds(2);
 
 ClockMicros count_micros(Duration duration) {
   return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
+}
+
+// Another node may accept a refused change only because it runs an older release. A read can be refused for a reason
+// that is local to one node.
+bool is_definite_refusal(const absl::Status& status, bool is_change) {
+  const unsigned status_code = server::get_http_status_code(status);
+  return status_code == server::kUpgradeRequired || (is_change && (status_code == 400 || status_code == 409));
 }
 
 }  // namespace
@@ -60,9 +69,21 @@ ClockMicros ClusterClient::compute_deadline() const {
   return estimate_cluster_time() + count_micros(backup::kRequestDeadline);
 }
 
-bool ClusterClient::is_format_active(format::FormatVersion format) {
-  const MutexLock lock(mutex_);
-  return status_.active_format() >= format;
+absl::StatusOr<cluster::ClusterRecord> ClusterClient::fetch_record() {
+  const MonotonicTime deadline = steady_clock::now() + retry_period_;
+  std::vector<std::string> addresses = list_live_addresses();
+  while (true) {
+    absl::c_shuffle(addresses, std::random_device());
+    const auto asked_count = static_cast<ptrdiff_t>(std::min<size_t>(addresses.size(), kReplicaCount));
+    absl::StatusOr<cluster::ClusterRecord> newest = absl::UnavailableError("no node has returned the cluster record");
+    for (const auto& body :
+         client_.fetch_from_nodes({addresses.begin(), addresses.begin() + asked_count}, "/v1/record", kRecordTimeout)) {
+      auto record = body.ok() ? cluster::decode_record(*body) : body.status();
+      if (record.ok() && (!newest.ok() || record->revision() > newest->revision())) newest = std::move(record);
+    }
+    if (newest.ok() || steady_clock::now() >= deadline) return newest;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
 }
 
 std::string ClusterClient::get_cluster_name() {
@@ -85,7 +106,7 @@ std::vector<std::string> ClusterClient::list_live_addresses() {
 }
 
 absl::StatusOr<std::string> ClusterClient::post_request(const RequestTarget& target, const std::string& path,
-                                                        const std::function<std::string()>& make_body) {
+                                                        bool is_change, const std::function<std::string()>& make_body) {
   std::optional<MonotonicTime> retry_deadline;
   for (size_t attempt_count = 1;; ++attempt_count) {
     const std::string address_text = select_replica(target);
@@ -93,7 +114,7 @@ absl::StatusOr<std::string> ClusterClient::post_request(const RequestTarget& tar
     const AdminClient node = client_.select_node(address);
     if (attempt_count > kReplicaCount) refresh_status(node);
     absl::StatusOr<std::string> body = node.post_request(path, make_body(), backup::kRequestTimeout);
-    if (body.ok()) return body;
+    if (body.ok() || is_definite_refusal(body.status(), is_change)) return body;
 
     const MonotonicTime now = steady_clock::now();
     if (!retry_deadline) retry_deadline = now + retry_period_;

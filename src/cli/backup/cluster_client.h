@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/mutex.h"
 #include "cli/admin_client.h"
+#include "cluster/cluster_record.h"
 #include "format/release.h"
 #include "server/admin/json.h"
 
@@ -34,7 +35,8 @@ struct RequestTarget {
 };
 
 // Sends idempotent requests to the admin endpoints of a shard's replicas, preferably in the region of --admin, and
-// repeats a failed one on the next replica for the retry period. Thread-safe; all methods block.
+// repeats a failed one on the next replica for the retry period. A definite refusal is not repeated. Thread-safe; all
+// methods block.
 class ClusterClient {
  public:
   static absl::StatusOr<std::unique_ptr<ClusterClient>> create_client(const TransferOptions& options);
@@ -42,8 +44,9 @@ class ClusterClient {
   // Sets the deadline_micros of each attempt, if `request` has one; that requires an earlier observe_cluster_time.
   template <typename Reply, typename Request>
   absl::StatusOr<Reply> call_replica(const RequestTarget& target, const std::string& path, Request request) {
-    return server::decode_json<Reply>(post_request(target, path, [&] {
-      if constexpr (requires { request.deadline_micros(); }) request.set_deadline_micros(compute_deadline());
+    constexpr bool kIsChange = requires { request.deadline_micros(); };
+    return server::decode_json<Reply>(post_request(target, path, kIsChange, [&] {
+      if constexpr (kIsChange) request.set_deadline_micros(compute_deadline());
       return server::encode_json(request);
     }));
   }
@@ -52,9 +55,11 @@ class ClusterClient {
   void observe_cluster_time(ClockMicros clock_micros);
   [[nodiscard]] ClockMicros estimate_cluster_time(MonotonicTime time = std::chrono::steady_clock::now()) const;
 
+  // Returns the newest cluster record of three nodes. Unlike the status, it is never cached.
+  absl::StatusOr<cluster::ClusterRecord> fetch_record();
+
   [[nodiscard]] std::string get_cluster_name();
   [[nodiscard]] std::string get_cluster_id();
-  [[nodiscard]] bool is_format_active(format::FormatVersion format);
   [[nodiscard]] const AdminClient& get_admin_client() const { return client_; }
   [[nodiscard]] Duration get_retry_period() const { return retry_period_; }
 
@@ -66,7 +71,7 @@ class ClusterClient {
   ClusterClient(AdminClient client, server::ClusterStatus status, Duration retry_period)
       : client_(std::move(client)), retry_period_(retry_period), status_(std::move(status)) {}
 
-  absl::StatusOr<std::string> post_request(const RequestTarget& target, const std::string& path,
+  absl::StatusOr<std::string> post_request(const RequestTarget& target, const std::string& path, bool is_change,
                                            const std::function<std::string()>& make_body);
   [[nodiscard]] ClockMicros compute_deadline() const;
   // Returns the admin address of the replica that failed least recently.

@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "backup/required_format.h"
 #include "backup/store.h"
 #include "catalog/descriptor_records.h"
 #include "cli/backup/parallel_steps.h"
@@ -45,9 +44,6 @@ backup::KeyspaceGuard make_guard(const std::string& keyspace_name, uint64_t keys
 }  // namespace
 
 absl::Status SchemaRestorer::check_target() {
-  const std::string feature = backup::find_format_5_feature(source_);
-  if (!feature.empty() && !client_.is_format_active(format::kFormat5))
-    return absl::FailedPreconditionError(feature + "; upgrade the cluster and run 'tidemark upgrade finalize' first");
   TIDEMARK_RETURN_IF_ERROR(load_target());
   const bool is_unfinished = absl::c_any_of(target_keyspaces_, [this](const auto& entry) {
     return get_phase(*entry.second) == Phase::kLoading || get_phase(*entry.second) == Phase::kLoaded;

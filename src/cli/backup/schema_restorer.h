@@ -29,8 +29,7 @@ class SchemaRestorer {
       : client_(client),
         source_(manifest.schema()),
         restore_id_(std::move(restore_id)),
-        access_options_{manifest.start_time_micros(), returns_withdrawn_access,
-                        client.is_format_active(format::kFormat5)} {}
+        access_options_{manifest.start_time_micros(), returns_withdrawn_access} {}
 
   // Changes nothing. Fails with AlreadyExists if a keyspace exists and is not this restore's.
   absl::Status check_target();

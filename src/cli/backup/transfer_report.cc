@@ -9,7 +9,8 @@ namespace tidemark::cli {
 
 void print_transfer_report(std::string_view verb, const backup::Manifest& manifest, backup::Report report,
                            bool prints_json) {
-  const auto start_seconds = static_cast<std::time_t>(manifest.start_time_micros() / 1'000'000);
+  const auto start_seconds =
+      (static_cast<std::time_t>(manifest.start_time_micros()) - manifest.wall_offset_micros()) / 1'000'000;
   report.set_backup_id(fmt::format("{:016x}", manifest.backup_id()));
   report.set_start_time(fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(start_seconds)));
   report.set_keyspace_count(manifest.schema().keyspaces_size());

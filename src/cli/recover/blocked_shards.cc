@@ -244,7 +244,8 @@ absl::StatusOr<std::vector<Problem>> find_blocked_shards(const ClusterSurvey& su
   std::vector<Problem> problems;
   if (!shards.frozen_shards.empty()) problems.push_back(describe_frozen_copies(shards.frozen_shards));
   if (shards.blocked_shards.empty()) return problems;
-  Problem& problem = *problems.insert(problems.begin(), describe_blocked_shards(shards.blocked_shards));
+  Problem& problem = *problems.insert(
+      problems.begin(), describe_blocked_shards(shards.blocked_shards, backup::list_wall_offsets(survey.record)));
   if (!shards.lost_data_node_ids.empty()) {
     problem.summary += fmt::format("\nNodes {} also have data in lost/, which is neither used nor deleted.",
                                    fmt::join(shards.lost_data_node_ids, ", "));

@@ -124,6 +124,7 @@ class Exporter {
                                           storage::add_checksum(exported_.SerializeAsString())));
     manifest_.set_backup_id(generate_nonzero_id<uint64_t>());
     manifest_.set_cluster_name(node_.get_record().cluster_name());
+    manifest_.set_cluster_format(node_.get_record().active_format());
     manifest_.set_start_time_micros(absl::ToUnixMicros(absl::Now()));
     return backup::write_manifest(options_.directory, manifest_);
   }

@@ -148,7 +148,14 @@ std::string make_summary(const std::vector<BlockedShard>& shards) {
 
 }  // namespace
 
-Problem describe_blocked_shards(const std::vector<BlockedShard>& shards) {
+Problem describe_blocked_shards(std::vector<BlockedShard> shards, const backup::WallOffsets& wall_offsets) {
+  const auto convert_time = [&](uint64_t micros) {
+    return micros == 0 || micros == UINT64_MAX ? micros : backup::convert_to_wall_time(wall_offsets, micros);
+  };
+  for (BlockedShard& shard : shards) {
+    shard.plan.set_complete_through_micros(convert_time(shard.plan.complete_through_micros()));
+    for (CopyReport& copy : shard.copies) copy.set_closed_micros(convert_time(copy.closed_micros()));
+  }
   Problem problem{.kind = "blocked_shards", .summary = make_summary(shards), .table = make_table(shards)};
   for (const BlockedShard& shard : shards) {
     problem.details["shards"].push_back(make_details(shard));

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "backup/wall_offsets.h"
 #include "cli/recover/problem.h"
 #include "replication/recovery.pb.h"
 
@@ -15,7 +16,8 @@ struct BlockedShard {
 };
 
 // Says what each copy holds and what may be lost. Shards in the same situation share rows of the table.
-Problem describe_blocked_shards(const std::vector<BlockedShard>& shards);
+// The times are converted to wall clock times.
+Problem describe_blocked_shards(std::vector<BlockedShard> shards, const backup::WallOffsets& wall_offsets = {});
 
 // Says why the copies of each node stay frozen, and names the steps that end that.
 Problem describe_frozen_copies(const std::vector<BlockedShard>& shards);

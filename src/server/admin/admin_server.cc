@@ -192,6 +192,8 @@ class Server final : public AdminServer {
   }
 
   [[nodiscard]] HttpResponse run_handler(const Endpoint& endpoint, const HttpRequest& request) const {
+    if (auto refusal = check_request_format(request, node_.data_directory.get_format_gate().get_active_format()))
+      return *std::move(refusal);
     try {
       return endpoint.handle_request(node_, request.body);
     } catch (const std::runtime_error& error) {  // Asio throws when the process is out of descriptors.

@@ -38,8 +38,6 @@ void request_closure(const LoopHandles& handles, ShardId shard_id, ClockMicros c
 absl::StatusOr<backup::ArchiveReadReply> read_closed_records(const NodeHandles& node,
                                                              const backup::ArchiveReadRequest& request) {
   TIDEMARK_ASSIGN_OR_RETURN(const ShardId shard_id, parse_shard_id(request.shard()));
-  if (!node.data_directory.get_format_gate().is_active(format::kFormat5))
-    return absl::FailedPreconditionError("an archive needs format 5; run 'tidemark upgrade finalize' first");
   const LoopHandles& handles = node.loops[get_loop_index(shard_id, node.loops.size())];
   const cluster::ClusterRecord record = copy_record(node);
   const cluster::Member* member = cluster::find_member(record, node.config.node_id);
@@ -80,12 +78,6 @@ absl::StatusOr<backup::ArchiveReadReply> read_closed_records(const NodeHandles& 
         "it and recover again, or remove it",
         request.shard()));
   reply.set_clock_micros(now_micros);
-  const cluster::TimestampSchedule& schedule = record.timestamp_schedule();
-  for (int index = 0; index < schedule.epochs_size() - (schedule.deadline_micros() != 0 ? 1 : 0); ++index) {
-    backup::WallOffset& offset = *reply.add_wall_offsets();
-    offset.set_start_micros(schedule.epochs(index).first_timestamp_micros());
-    offset.set_offset_micros(schedule.epochs(index).wall_offset_micros());
-  }
   return reply;
 }
 

@@ -1,6 +1,7 @@
 #include "server/admin/http_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/cord.h>
 #include <fmt/format.h>
 
 #include <boost/asio/io_context.hpp>
@@ -11,6 +12,7 @@
 #include <memory>
 
 #include "base/status_macros.h"
+#include "format/release.h"
 #include "net/tls.h"
 #include "server/admin/http_stream.h"
 
@@ -27,6 +29,7 @@ constexpr size_t kMaxConcurrentCalls = 512;
 // its calls more slowly, instead of reporting that their servers did not answer.
 constexpr Duration kTickInterval = std::chrono::milliseconds(20);
 constexpr size_t kMaxStartsPerTick = 16;
+constexpr const char* kStatusCodePayload = "tidemark/http_status_code";
 
 // One request and its response.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -37,6 +40,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void start_call(const HttpCall& call, const std::string& token) {
     request_ = {call.json_body ? http::verb::post : http::verb::get, call.path, 11, call.json_body.value_or("")};
     request_.set(http::field::host, format_address(call.address));
+    request_.set(kFormatHeader, std::to_string(format::kNewestFormat));
     if (!token.empty()) request_.set(http::field::authorization, "Bearer " + token);
     if (call.json_body) request_.set(http::field::content_type, "application/json");
     request_.prepare_payload();
@@ -84,7 +88,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const absl::string_view message = absl::StripAsciiWhitespace(response.body());
     if (response.result() == http::status::unauthorized) return on_done_(absl::UnauthenticatedError(message));
     if (response.result() == http::status::not_found) return on_done_(absl::UnimplementedError(message));
-    on_done_(absl::FailedPreconditionError(message));
+    absl::Status status = absl::FailedPreconditionError(message);
+    status.SetPayload(kStatusCodePayload, absl::Cord(std::to_string(response.result_int())));
+    on_done_(status);
   }
 
   HttpStream stream_;
@@ -104,6 +110,11 @@ absl::StatusOr<asio::ssl::context> load_tls_context(const std::string& ca_file) 
 }
 
 }  // namespace
+
+unsigned get_http_status_code(const absl::Status& status) {
+  const auto payload = status.GetPayload(kStatusCodePayload);
+  return payload ? std::stoul(std::string(*payload)) : 0;
+}
 
 std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& credentials,
                                                          const std::vector<HttpCall>& calls) {

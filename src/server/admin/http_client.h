@@ -17,6 +17,11 @@ inline constexpr size_t kMaxHttpBodyBytes = size_t{160} << 20;
 // Beast reads only as much as its buffer holds, by default 512 bytes per system call.
 inline constexpr size_t kHttpReadBytes = size_t{64} << 10;
 
+// Every request names the newest format of its program in this header.
+inline constexpr const char* kFormatHeader = "Tidemark-Format";
+// The HTTP status of a request whose program is too old for the cluster's active format.
+inline constexpr unsigned kUpgradeRequired = 426;
+
 struct HttpCredentials {
   std::string token;    // Sent as a bearer token unless it is empty.
   std::string ca_file;  // If set, requests use TLS, and this CA must have signed the server's certificate.
@@ -36,6 +41,9 @@ struct HttpCall {
 // Unimplemented for 404, and FailedPrecondition, with the body as its message, for any other status but 200.
 std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& credentials,
                                                          const std::vector<HttpCall>& calls);
+
+// Returns the HTTP status behind a FailedPrecondition of make_http_calls, and zero for any other `status`.
+unsigned get_http_status_code(const absl::Status& status);
 
 inline absl::StatusOr<std::string> make_http_call(const HttpCredentials& credentials, const HttpCall& call) {
   return std::move(make_http_calls(credentials, {call}).front());

@@ -75,7 +75,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                 .client_address = net::format_remote_address(stream_.get_tcp_stream().socket().native_handle()),
                 .host = std::string(header[http::field::host]),
                 .authorization = std::string(header[http::field::authorization]),
-                .content_type = std::string(header[http::field::content_type])};
+                .content_type = std::string(header[http::field::content_type]),
+                .newest_format = std::string(header[kFormatHeader])};
     const size_t limit_bytes = state_.body_limiter(request_);
     if (parser_.content_length().value_or(0) > limit_bytes) return handle_request(http::error::body_limit);
     is_evictable_ = limit_bytes < kMaxHttpBodyBytes;  // That limit requires a token.

@@ -20,6 +20,7 @@ struct HttpRequest {
   std::string host;
   std::string authorization;
   std::string content_type;
+  std::string newest_format;  // Of kFormatHeader.
   std::string body;
 };
 

@@ -2,11 +2,15 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
 #include <array>
 #include <string_view>
+
+#include "server/admin/http_client.h"
 
 namespace tidemark::server {
 namespace {
@@ -14,6 +18,18 @@ namespace {
 constexpr auto kReadOnlyPaths =
     std::to_array<std::string_view>({"/", "/health", "/ready", "/metrics", "/v1/status", "/v1/rebalance", "/v1/record",
                                      "/v1/identity", "/v1/node", "/v1/node/history", "/v1/node/activity"});
+
+constexpr auto kFormatDependentPrefixes = std::to_array<std::string_view>(
+    {"/v1/backup/", "/v1/restore/", "/v1/archive/", "/v1/import/", "/v1/node/copies", "/v1/node/copy-catalogs",
+     "/v1/node/scan-copies", "/v1/node/recover-copies", "/v1/fence-stores", "/v1/record/replace"});
+
+format::FormatVersion get_request_format(const HttpRequest& request) {
+  if (format::FormatVersion format = 0; absl::SimpleAtoi(request.newest_format, &format)) return format;
+  // Releases up to 0.6 send no header. Their commands read the schema before any change, and print every field.
+  const bool predates_format_5 =
+      request.path == "/v1/backup/schema" && !absl::StrContains(request.body, "lists_unfinished_drops");
+  return predates_format_5 ? format::kFormat4 : format::kFormat5;
+}
 
 std::string get_presented_token(const std::string& authorization) {
   std::string value = authorization.substr(authorization.find(' ') + 1);
@@ -53,6 +69,15 @@ std::optional<HttpResponse> check_request(const HttpRequest& request, const Admi
     return HttpResponse{415, "the Content-Type must be application/json\n"};
   }
   return std::nullopt;
+}
+
+std::optional<HttpResponse> check_request_format(const HttpRequest& request, format::FormatVersion active_format) {
+  const auto matches_path = [&](std::string_view prefix) { return request.path.starts_with(prefix); };
+  if (std::ranges::none_of(kFormatDependentPrefixes, matches_path) || get_request_format(request) >= active_format)
+    return std::nullopt;
+  return HttpResponse{kUpgradeRequired,
+                      fmt::format("this program is too old for the cluster's format {}; use that of release {}\n",
+                                  active_format, format::kReleaseName)};
 }
 
 }  // namespace tidemark::server

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "format/release.h"
 #include "server/admin/http_server.h"
 #include "server/config.h"
 
@@ -16,5 +17,9 @@ namespace tidemark::server {
 // page of another origin cannot send.
 std::optional<HttpResponse> check_request(const HttpRequest& request, const AdminTokens& tokens,
                                           const std::string& member_token = "");
+
+// Returns a refusal if `request` carries descriptors or records, and its program predates `active_format`. That program
+// would silently drop the fields that it does not know.
+std::optional<HttpResponse> check_request_format(const HttpRequest& request, format::FormatVersion active_format);
 
 }  // namespace tidemark::server

@@ -232,8 +232,8 @@ absl::StatusOr<backup::WriteReply> write_row_block(const NodeHandles& node, cons
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
   // List elements are ordered by the cluster time of their writes, so later appends need a later time.
   if (now_micros < request.block().read_time_micros()) {
-    return absl::FailedPreconditionError(fmt::format("the cluster time is {} microseconds behind the backup's",
-                                                     request.block().read_time_micros() - now_micros));
+    return absl::UnavailableError(fmt::format("the cluster time is {} microseconds behind the backup's",
+                                              request.block().read_time_micros() - now_micros));
   }
   TIDEMARK_ASSIGN_OR_RETURN(backup::BlockMutations block, backup::decode_row_block(request, now_micros));
   const LoopHandles& handles = node.loops[get_loop_index(shard_id, node.loops.size())];

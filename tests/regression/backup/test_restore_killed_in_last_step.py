@@ -1,7 +1,6 @@
 """A restore that is killed while it marks its keyspaces as finished."""
 
 import json
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,10 +16,7 @@ KEYSPACE_NAMES = sorted((f"tenant{index}" for index in range(1100)), key=compute
 def read_descriptor(cluster: LocalCluster, keyspace_name: str) -> str:
     """CQL does not show the phase of a restore."""
     body = json.dumps({"shard": compute_shard(keyspace_name), "keyspace_name": keyspace_name}).encode()
-    url = cluster.nodes[0].admin_url + "/v1/backup/schema"
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(urllib.request.Request(url, body, {"Content-Type": "application/json"}), timeout=60) as response:
-        return str(response.read().decode())
+    return cluster.fetch_admin_page("/v1/backup/schema", json_body=body)
 
 
 def test_restore_that_was_killed_in_its_last_step_can_be_repeated(new_cluster: LocalCluster, tmp_path: Path) -> None:

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from cassandra.murmur3 import murmur3
 
-from support.cluster import REQUEST_TIMEOUT_SECONDS, LocalCluster
+from support.cluster import LocalCluster
 from support.file_damage import flip_byte, read_metric
 from support.large_rows import create_keyspace, execute_with_retries
 from support.memory_watchdog import check_memory_limit
@@ -81,11 +81,8 @@ def test_concurrent_restore_bodies(new_cluster: LocalCluster) -> None:
     body = b" " * (12 << 20) + b"{}"
 
     def post_body() -> bool:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        url = new_cluster.nodes[0].admin_url + "/v1/restore/rows"
-        request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
         with pytest.raises(urllib.error.HTTPError):  # The body holds no rows.
-            opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS).close()
+            new_cluster.fetch_admin_page("/v1/restore/rows", json_body=body)
         return True
 
     def post_with_retries(_: int) -> None:

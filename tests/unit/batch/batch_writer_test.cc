@@ -88,11 +88,13 @@ class FencedPartTest : public testing::Test {
         written_stores_.push_back(header.store_name);
       return {Outcome::kSuccess};
     };
+    const format::FormatGate format_gate(format::kFormat6);
     BatchWriter writer(
         client, [] { return Version{.clock_micros = 2000}; },
         [&](const StoreName& store_name, const Version&, SuccessorCallback on_done) {
           on_done(store_name == kStore ? successor : std::optional<StoreName>());
-        });
+        },
+        &format_gate);
     std::vector<Part> parts = make_parts(1, kStore, keeps_history_);
     parts.push_back(make_parts(1, kOtherStore).front());
     std::optional<Outcome> outcome;

@@ -31,6 +31,8 @@ constexpr uint64_t kKeyspaceId = 1000;
 class FakeCluster final : public ArchiveSource, public replication::ShardClient {
  public:
   FakeCluster() {
+    record.set_active_format(format::kFormat5);
+    record.mutable_timestamp_schedule()->add_epochs();
     catalog::KeyspaceDescriptor& keyspace = *schema.add_keyspaces();
     keyspace.set_name("shop");
     keyspace.set_keyspace_id(kKeyspaceId);
@@ -44,6 +46,20 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     table.set_generation(1);
     table.set_store_format(kCompactStoreFormat);
     table.set_state(catalog::OBJECT_STATE_LIVE);
+  }
+
+  // Begins an epoch as the time servers do, 7 s after the wall clocks have stepped. Returns the time of the step.
+  ClockMicros change_wall_offset(int64_t offset_micros) {
+    auto& epochs = *record.mutable_timestamp_schedule()->mutable_epochs();
+    const int64_t change_micros = offset_micros - epochs.rbegin()->wall_offset_micros();
+    const ClockMicros step_micros = std::exchange(now_micros, now_micros + 7 * kSecond);
+    const int64_t end_micros = static_cast<int64_t>(now_micros) - epochs.rbegin()->wall_offset_micros();
+    const bool is_continuous = change_micros >= -1'000'000 && change_micros <= 60'000'000;
+    cluster::TimestampEpoch& epoch = *epochs.Add();
+    epoch.set_previous_end_micros(end_micros);
+    epoch.set_first_timestamp_micros(is_continuous ? end_micros : end_micros - change_micros);
+    epoch.set_wall_offset_micros(offset_micros);
+    return step_micros;
   }
 
   void change_retention(uint32_t seconds) {
@@ -103,7 +119,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
       on_done(follows_truncation ? std::optional(catalog::get_store_name(table)) : std::nullopt);
     };
     batch::BatchWriter(
-        *this, [] { return std::nullopt; }, find_successor)
+        *this, [] { return std::nullopt; }, find_successor, &format_gate.value())
         .recover_batch(version, std::move(parts), [](const replication::WriteResult& result) {
           EXPECT_NE(result.outcome, replication::Outcome::kTimeout);
         });
@@ -113,6 +129,9 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
                       Callback<replication::WriteResult> on_done) override {
     if (fenced_stores_.contains(read_mutation_header(request.mutation).value().store_name))
       return on_done({replication::Outcome::kFenced, replication::Effect::kNone});
+    std::ignore = expand_mutation(request.mutation, [&](RecordKind, std::string_view, std::string_view record) {
+      if (read_history_entry(record).value_or(HistoryEntry{}).kind == HistoryKind::kMovablePart) ++movable_part_count;
+    });
     if (const auto history = make_history_mutation(request.mutation)) store_.apply_mutation(shard_id, *history);
     store_.apply_mutation(shard_id, request.mutation);
     on_done({replication::Outcome::kSuccess});
@@ -128,6 +147,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
 
   absl::StatusOr<ClockMicros> read_clock() override { return ++now_micros; }
   void wait_until(ClockMicros time_micros) override { now_micros = std::max(now_micros, time_micros); }
+  absl::StatusOr<cluster::ClusterRecord> fetch_record() override { return record; }
   absl::StatusOr<backup::Schema> read_schema() override { return schema; }
   absl::StatusOr<ClockMicros> enforce_history(const catalog::KeyspaceDescriptor& /*keyspace*/) override {
     if (after_enforcement) after_enforcement();
@@ -139,10 +159,6 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     const auto shard_id = static_cast<ShardId>(request.shard());
     backup::ArchiveReadReply reply;
     reply.set_clock_micros(now_micros);
-    for (const auto& [start_micros, offset_micros] : wall_offsets) {
-      reply.add_wall_offsets()->set_start_micros(static_cast<int64_t>(start_micros));
-      reply.mutable_wall_offsets()->rbegin()->set_offset_micros(offset_micros);
-    }
     reply.set_is_waiting(request.min_closed_micros() + 10 * kSecond > now_micros);
     if (reply.is_waiting()) return reply;
     store_.set_purge_horizon(shard_id, now_micros - 20 * kSecond);
@@ -162,7 +178,9 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
 
   ClockMicros now_micros = 1'900'000'000 * kSecond;
   backup::Schema schema;
-  std::map<ClockMicros, int64_t> wall_offsets;  // By their start.
+  cluster::ClusterRecord record;
+  std::optional<format::FormatGate> format_gate{format::kFormat6};
+  int movable_part_count = 0;
   std::function<absl::Status(const backup::ArchiveReadRequest&)> before_read;
   std::function<void()> after_enforcement;
 
@@ -190,10 +208,11 @@ class ArchiverTest : public testing::Test {
 
   void restart_archiver(ArchiverOptions options = {.thread_count = 1}) { archiver_.emplace(cluster_, store_, options); }
 
-  absl::StatusOr<Keys> restore_keys(ClockMicros time_micros) {
+  absl::StatusOr<Keys> restore_keys(ClockMicros time_micros, bool is_cluster_time = false) {
     const test::TemporaryDirectory output;
-    TIDEMARK_RETURN_IF_ERROR(replay_archive({directory_.get_path(), "shop", {}, time_micros, 1}, output.get_path()));
-    const backup::Manifest manifest = backup::read_manifest(output.get_path()).value();
+    TIDEMARK_RETURN_IF_ERROR(
+        replay_archive({directory_.get_path(), "shop", {}, time_micros, 1, is_cluster_time}, output.get_path()));
+    const backup::Manifest& manifest = manifest_ = backup::read_manifest(output.get_path()).value();
     if (manifest.schema().tables().empty()) return absl::NotFoundError("no table");
     Keys keys;
     const auto add_keys = [&](backup::RowBlock block) {
@@ -225,9 +244,10 @@ class ArchiverTest : public testing::Test {
   }
 
   FakeCluster cluster_;
+  backup::Manifest manifest_;  // Of the last restore.
   test::TemporaryDirectory directory_;
   backup::ArchiveStore store_{directory_.get_path()};
-  net::FileDescriptor lock_ = store_.open_for_writing("cluster").value();
+  net::FileDescriptor lock_ = store_.open_for_writing("0000000000000000").value();
   std::optional<Archiver> archiver_{std::in_place, cluster_, store_, ArchiverOptions{.thread_count = 1}};
 };
 
@@ -394,27 +414,91 @@ TEST_F(ArchiverTest, EndsBeforeAWriteToAGenerationThatItDoesNotKnow) {
   EXPECT_EQ(restore_keys(batch_micros).value(), Keys({"items", "orders"}));
 }
 
-// K951.
-TEST_F(ArchiverTest, TimesAreThoseOfTheWallClocks) {
-  constexpr int64_t kStepMicros = 5 * kSecond;
-  cluster_.wall_offsets = {{0, 0}};
+// The archiver of release 0.6 knows only two kinds of entries.
+TEST_F(ArchiverTest, Format5HasNoMovablePart) {
+  catalog::TableDescriptor& items = *cluster_.schema.add_tables() = cluster_.schema.tables(0);
+  items.set_name("items");
+  items.set_table_id(2001);
+  for (const format::FormatVersion format : {format::kFormat5, format::kFormat6}) {
+    cluster_.format_gate.emplace(format);
+    cluster_.movable_part_count = 0;
+    const backup::Schema planned = cluster_.schema;
+    const ClockMicros batch_micros = ++cluster_.now_micros;
+    cluster_.truncate_table(0);
+    cluster_.recover_batch(planned, {batch_micros});
+    EXPECT_EQ(cluster_.movable_part_count > 0, format == format::kFormat6);
+  }
+}
+
+// F27.
+TEST_F(ArchiverTest, LabelAndManifestNameTheClusterFormat) {
+  for (const auto& [format, label_version, manifest_version] : {std::tuple(5U, 1U, 1U), std::tuple(6U, 2U, 3U)}) {
+    cluster_.record.set_active_format(format);
+    const ClockMicros time_micros = write_row("a");
+    run_rounds(1);
+    EXPECT_EQ(restore_keys(time_micros).value(), Keys({"a"}));
+    EXPECT_EQ(store_.read_label().value().format_version(), label_version);
+    EXPECT_EQ(manifest_.format_version(), manifest_version);
+    EXPECT_EQ(manifest_.cluster_format(), format);
+  }
+  backup::ArchiveLabel label = store_.read_label().value();
+  label.set_cluster_format(format::kNewestFormat + 1);
+  ASSERT_TRUE(store_.write_label(label).ok());
+  EXPECT_THAT(get_refusal(cluster_.now_micros), HasSubstr("cannot read"));
+}
+
+// K1180.
+TEST_F(ArchiverTest, AnotherClusterAtTheSameAddressesIsRefused) {
+  run_rounds(1);
+  cluster_.record.set_cluster_id(7);
+  EXPECT_THAT(std::string(archiver_->run_round().status().message()), HasSubstr("the nodes now belong to"));
+}
+
+// F28. The parameter is the number of seconds by which the wall clocks step back.
+class WallClockStepTest : public ArchiverTest, public testing::WithParamInterface<int64_t> {};
+
+TEST_P(WallClockStepTest, TimesAreWallTimesAndAmbiguousOnesAreRefused) {
+  const int64_t offset_micros = GetParam() * 1'000'000;
   const ClockMicros first_micros = write_row("a");
+  cluster_.now_micros += 200 * kSecond;
   run_rounds(1);
-  cluster_.wall_offsets[cluster_.now_micros + kStepMicros] = -kStepMicros;
-  const ClockMicros second_micros = write_row("b") + kStepMicros;
-  write_row("c");
-  run_rounds(1);
-  // The cluster has forgotten the epochs between two rounds.
-  const ClockMicros missed_micros = write_row("d") + kStepMicros;
+  const ClockMicros last_old_micros = write_row("b");
+  cluster_.change_wall_offset(offset_micros);
+  cluster_.now_micros += 200 * kSecond;
+  const ClockMicros later_micros = write_row("c");
+  write_row("d");
+  const ArchiveProgress progress = run_rounds(1);
+  EXPECT_EQ(backup::find_wall_offset(progress.wall_offsets, progress.archived_micros), offset_micros);
+  EXPECT_EQ(restore_keys(first_micros).value(), Keys({"a"}));
+  EXPECT_EQ(restore_keys(later_micros - offset_micros).value(), Keys({"a", "b", "c"}));
+  EXPECT_EQ(manifest_.start_time_micros() - manifest_.wall_offset_micros(), later_micros - offset_micros);
+  // The clocks showed these times just before and just after their step.
+  EXPECT_THAT(get_refusal(last_old_micros), HasSubstr("is ambiguous"));
+  EXPECT_THAT(get_refusal(last_old_micros + kSecond - offset_micros), HasSubstr("is ambiguous"));
+  EXPECT_EQ(restore_keys(last_old_micros, /*is_cluster_time=*/true).value(), Keys({"a", "b"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, WallClockStepTest, testing::Values(-100, 8, 100));
+
+// K951.
+TEST_F(ArchiverTest, TimesOfForgottenEpochsAreRefused) {
+  constexpr int64_t kStepMicros = 5 * kSecond;
+  const ClockMicros first_micros = write_row("a");
   cluster_.now_micros += 100 * kSecond;
-  cluster_.wall_offsets = {{cluster_.now_micros - kStepMicros, kStepMicros}};
-  const ClockMicros last_micros = write_row("e") - kStepMicros;
-  write_row("f");
+  run_rounds(1);
+  cluster_.change_wall_offset(kStepMicros);
+  cluster_.now_micros += 100 * kSecond;
+  const ClockMicros missed_micros = write_row("b") - kStepMicros;
+  cluster_.now_micros += 100 * kSecond;
+  cluster_.change_wall_offset(kStepMicros);
+  cluster_.record.mutable_timestamp_schedule()->mutable_epochs()->DeleteSubrange(0, 2);
+  cluster_.now_micros += 100 * kSecond;
+  const ClockMicros last_micros = write_row("c") - kStepMicros;
+  write_row("d");
   run_rounds(1);
   EXPECT_EQ(restore_keys(first_micros).value(), Keys({"a"}));
-  EXPECT_EQ(restore_keys(second_micros).value(), Keys({"a", "b"}));
-  EXPECT_THAT(get_refusal(missed_micros), HasSubstr("the wall clocks changed"));
-  EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b", "c", "d", "e"}));
+  EXPECT_THAT(get_refusal(missed_micros), HasSubstr("is ambiguous"));
+  EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b", "c"}));
 }
 
 TEST_F(ArchiverTest, PruningKeepsEveryTimeOfTheRequestedPeriod) {

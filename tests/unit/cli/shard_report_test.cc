@@ -31,5 +31,14 @@ TEST(ShardReportTest, ConfirmationIgnoresAdvancingTimes) {
   EXPECT_TRUE(confirmed.has_same_consequences(describe_blocked_shards({make_shard(0, 1, 9'000'000)})));
 }
 
+// F28.
+TEST(ShardReportTest, TimesAreWallClockTimes) {
+  backup::WallOffsets offsets;
+  offsets.Add()->set_offset_micros(5'000'000);
+  BlockedShard shard = make_shard(0, 1, 9'000'000);
+  shard.plan.set_complete_through_micros(9'000'000);
+  EXPECT_EQ(describe_blocked_shards({shard}, offsets).table.at(1).back(), "1970-01-01 00:00:04 UTC");
+}
+
 }  // namespace
 }  // namespace tidemark::cli
