@@ -113,9 +113,8 @@ void raise_floor(const Environment& environment, const Notification& notificatio
                           on_step(status);
                         });
   };
-  const bool needs_drain = enforcement.changes_mutations && !environment.format_gate.is_active(format::kFormat5);
   environment.scheduler.schedule_task(
-      needs_drain ? kWriteDrainDelay : Duration::zero(),
+      enforcement.changes_mutations ? kWriteDrainDelay : Duration::zero(),
       [count = mutations.size() + 1, start_step, on_done = std::move(on_done)]() mutable {
         run_steps(count, count, start_step, std::move(on_done));
       });

@@ -12,7 +12,7 @@ namespace tidemark::catalog {
 // Makes replicas refuse the requests that were planned with an earlier revision of an object.
 struct Enforcement {
   uint64_t object_id = 0;  // Zero: earlier revisions do no harm.
-  // The same statement now yields another mutation. See kWriteDrainDelay.
+  // The same statement now yields other cells, so a fenced write cannot be repeated. See kWriteDrainDelay.
   bool changes_mutations = false;
   Duration min_duration{};      // Of publish_change.
   std::string definition_copy;  // Empty, or stored beside the floor (catalog/definition_copies.h).

@@ -27,6 +27,17 @@ const CachedDescriptor* get_parent(const CachedTable& table) { return table.keys
 bool is_reusable(const CachedDescriptor& /*descriptor*/) { return true; }
 bool is_reusable(const CachedTable& table) { return !table.keyspace->is_superseded; }
 
+bool has_write_block(const CachedRole& /*role*/) { return false; }
+bool has_write_block(const CachedKeyspace& keyspace) { return get_block_id(keyspace.descriptor) != 0; }
+
+// A drop announces the revision after its block in advance, and a region that is cut off may never receive that.
+template <typename Pointer>
+ResultCallback<Pointer> use_if_unavailable(Pointer blocked, ResultCallback<Pointer> on_done) {
+  return [blocked = std::move(blocked), on_done = std::move(on_done)](absl::StatusOr<Pointer> result) mutable {
+    on_done(absl::IsUnavailable(result.status()) ? blocked : std::move(result));
+  };
+}
+
 }  // namespace
 
 struct DescriptorLoader::TableRead {
@@ -99,6 +110,8 @@ void DescriptorLoader::read_descriptor(const RegisterKey& key, ReadLevel level,
                                context_.cache.invalidate_descriptor(make_cache_key(key), record->revision());
                              }
                              if (level == ReadLevel::kLocal && (!cached.ok() || (*cached)->is_superseded)) {
+                               if (cached.ok() && has_write_block(**cached))
+                                 on_done = use_if_unavailable(*cached, std::move(on_done));
                                return read_descriptor<Cached>(key, ReadLevel::kStrong, std::move(on_done));
                              }
                              on_done(std::move(cached));

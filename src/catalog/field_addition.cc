@@ -82,7 +82,7 @@ Edit apply_verdict(const Environment& environment, const PendingField& pending, 
                            pending.type_name());
   }
   if (is_field_added(keyspace, pending)) {
-    edit.enforcement = {keyspace.keyspace_id(), /*changes_mutations=*/true};
+    edit.enforcement = {keyspace.keyspace_id()};
     if (is_copied) return edit;
     edit.enforcement.definition_copy =
         make_type_copy(keyspace, pending.type_name(), environment.format_gate.is_active(format::kFormat5));

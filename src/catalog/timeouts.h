@@ -16,8 +16,7 @@ inline constexpr Duration kPropagationRetryDelay = std::chrono::milliseconds(200
 // How long a survey waits for a replica, and that for the floor.
 inline constexpr Duration kSurveyTimeout = std::chrono::milliseconds(500);
 inline constexpr Duration kFloorArrivalTimeout = std::chrono::milliseconds(300);
-// Lets the writes that were planned before a change commit before its floor would refuse them. Release 0.5 cannot
-// repeat them, so this applies in format 4.
+// Lets the writes that were planned before a change commit before its floor would refuse them.
 inline constexpr Duration kWriteDrainDelay = std::chrono::milliseconds(250);
 // A strong read of a role stays current for this long, because a statement that restricts a role lasts longer.
 inline constexpr Duration kRoleLease = std::chrono::milliseconds(450);

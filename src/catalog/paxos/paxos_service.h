@@ -21,7 +21,7 @@ class PaxosService : public replication::ShardService {
       : client_(client),
         region_(region),
         resumer_(resumer),
-        counter_(client.get_scheduler()),
+        counter_(client),
         validator_(client, [this](const RegisterKey& key, uint64_t revision) {
           return proposal_replies_.contains({key, revision});
         }) {}

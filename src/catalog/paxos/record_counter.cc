@@ -1,5 +1,7 @@
 #include "catalog/paxos/record_counter.h"
 
+#include <algorithm>
+
 #include "catalog/paxos/register_rows.h"
 
 namespace tidemark::catalog {
@@ -21,7 +23,7 @@ void RecordCounter::reserve_name(replication::LocalReplica& replica, const Regis
   }
   partition.waiters.push_back({key.name, max_count, std::move(on_done)});
   if (partition.waiters.size() > 1) return;
-  count_rows(replica, {.partition = key.partition}, {partition.reserved_names.begin(), partition.reserved_names.end()});
+  start_count(&replica, key);
 }
 
 void RecordCounter::release_name(const RegisterKey& key) {
@@ -29,20 +31,31 @@ void RecordCounter::release_name(const RegisterKey& key) {
   names.erase(names.find(key.name));
 }
 
-void RecordCounter::count_rows(replication::LocalReplica& replica, RegisterScan scan, std::set<std::string> names) {
-  const std::string request = make_scan_request(kDescriptorStore, scan);
-  replica.read_local(request, [this, &replica, scan = std::move(scan),
-                               names = std::move(names)](const absl::StatusOr<std::string>& rows) mutable {
+void RecordCounter::start_count(replication::LocalReplica* replica, const RegisterKey& key) {
+  const std::multiset<std::string>& names = partitions_.at(key.partition).reserved_names;
+  count_rows(replica, {.shard_id = get_register_shard(key), .partition = key.partition}, {names.begin(), names.end()});
+}
+
+void RecordCounter::count_rows(replication::LocalReplica* replica, RegisterScan scan, std::set<std::string> names) {
+  auto handle_page = [this, replica, scan, names = std::move(names)](absl::StatusOr<RegisterPage> page) mutable {
     const std::string partition_key = scan.partition.value_or("");
-    absl::StatusOr<RegisterPage> page = decode_register_page(rows);
     if (!page.ok()) return answer_waiters(partition_key, page.status());
     for (RegisterRow& row : page->rows) {
       if (row.record.is_counted()) names.insert(std::move(row.key.name));
     }
-    if (page->next_cursor.empty()) return answer_waiters(partition_key, std::move(names));
     scan.cursor = std::move(page->next_cursor);
-    count_rows(replica, std::move(scan), std::move(names));
-  });
+    if (!scan.cursor.empty()) return count_rows(replica, std::move(scan), std::move(names));
+    // The replica may lack an acknowledged drop.
+    const std::vector<Waiter>& waiters = partitions_.at(partition_key).waiters;
+    const auto may_exceed = [&](const Waiter& waiter) { return names.size() + waiters.size() > waiter.max_count; };
+    if (replica != nullptr && std::ranges::any_of(waiters, may_exceed)) return start_count(nullptr, {partition_key});
+    answer_waiters(partition_key, std::move(names));
+  };
+  if (replica == nullptr) return client_.list_registers(scan, replication::ReadLevel::kStrong, std::move(handle_page));
+  replica->read_local(make_scan_request(kDescriptorStore, scan),
+                      [handle_page = std::move(handle_page)](const absl::StatusOr<std::string>& rows) mutable {
+                        handle_page(decode_register_page(rows));
+                      });
 }
 
 void RecordCounter::answer_waiters(const std::string& partition_key,
@@ -69,7 +82,7 @@ void RecordCounter::answer_waiters(const std::string& partition_key,
 }
 
 void RecordCounter::schedule_expiry(const std::string& partition_key) {
-  scheduler_.schedule_task(kBoundLifetime, [this, partition_key] {
+  client_.get_scheduler().schedule_task(kBoundLifetime, [this, partition_key] {
     Partition& partition = partitions_.at(partition_key);
     if (partition.reserved_names.empty() && partition.waiters.empty()) {
       partitions_.erase(partition_key);

@@ -15,10 +15,10 @@ namespace tidemark::catalog {
 // acceptor hears of it, but does not see the proposals of other replicas: CountValidator does.
 class RecordCounter {
  public:
-  explicit RecordCounter(Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit RecordCounter(const RegisterClient& client) : client_(client) {}
 
-  // Yields whether `key` may become a counted record, or the error of the local read. After true, call release_name
-  // when the proposal has ended.
+  // Yields whether `key` may become a counted record, or the error of a read. False rests on a strong read. After true,
+  // call release_name when the proposal has ended.
   void reserve_name(replication::LocalReplica& replica, const RegisterKey& key, uint32_t max_count,
                     Callback<absl::StatusOr<bool>> on_done);
   void release_name(const RegisterKey& key);
@@ -36,11 +36,13 @@ class RecordCounter {
     std::vector<Waiter> waiters;  // Nonempty while the rows are being counted.
   };
 
-  void count_rows(replication::LocalReplica& replica, RegisterScan scan, std::set<std::string> names);
+  // Each reads from `replica`, or strongly if that is null.
+  void start_count(replication::LocalReplica* replica, const RegisterKey& key);
+  void count_rows(replication::LocalReplica* replica, RegisterScan scan, std::set<std::string> names);
   void answer_waiters(const std::string& partition_key, const absl::StatusOr<std::set<std::string>>& names);
   void schedule_expiry(const std::string& partition_key);
 
-  Scheduler& scheduler_;
+  RegisterClient client_;
   std::map<std::string, Partition> partitions_;
 };
 

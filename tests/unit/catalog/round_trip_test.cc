@@ -1,4 +1,4 @@
-// The steps that format 5 overlaps, or leaves to the background.
+// The steps that format 6 overlaps, or leaves to the background.
 #include "catalog_fixture.h"
 
 namespace tidemark::catalog {
@@ -107,6 +107,47 @@ TEST_F(RoundTripTest, DropWaitsForItsFenceBesideLaggingReplica) {
   get_cluster().get_faults().lagging_region = 2;
   ASSERT_THAT(drop_table(0, "t"), Yields(true));
   EXPECT_EQ(get_cluster().count_fenced_shards(store_), kShardCount);
+}
+
+// K1220.
+TEST_F(RoundTripTest, RegionThatIsCutOffDuringKeyspaceDropLoadsItsTablesForReads) {
+  bool is_drop_proposed = false;
+  get_cluster().get_faults().drops_request = [&](RegionIndex /*region*/, const PaxosRequest& request) {
+    is_drop_proposed |= request.has_propose() && request.propose().uses_first_ballot();
+    return is_drop_proposed;
+  };
+  start_change(0, &Catalog::drop_keyspace, "shop", 0, Conditional::kNo);
+  get_cluster().run_until([&] { return is_drop_proposed; });
+  for (const size_t node_index : {0, 1}) get_cluster().stop_node(node_index);
+  EXPECT_EQ(load_keyspace(2), absl::OkStatus());
+  EXPECT_EQ(load_table(2, "t", Freshness::kReadable).status(), absl::OkStatus());
+}
+
+// K1221.
+TEST_F(RoundTripTest, DroppedTableDoesNotCountOnLaggingProposer) {
+  const Editor<KeyspaceOptions> set_quota = [](KeyspaceOptions& options) {
+    options.set_max_table_count(1);
+    return absl::OkStatus();
+  };
+  ASSERT_THAT(run_change(3, &Catalog::alter_keyspace, "shop", 0, set_quota), Yields(true));
+  ASSERT_THAT(create_table(0, "other"), HasCode(StatusCode::kResourceExhausted));
+  get_cluster().get_faults().lagging_region = 0;
+  ASSERT_THAT(drop_table(1, "t"), Yields(true));
+  EXPECT_THAT(create_table(1, "other"), Yields(true));
+}
+
+// K1222. A fenced write cannot be repeated with another TTL.
+TEST_F(RoundTripTest, NewDefaultTtlLetsTheWritesInFlightCommit) {
+  const Editor<TableOptions> set_ttl = [](TableOptions& options) {
+    options.set_default_ttl_seconds(60);
+    return absl::OkStatus();
+  };
+  start_change(0, &Catalog::alter_table, make_reference("t"), set_ttl);
+  get_cluster().run_until([&] { return get_catalog(0).find_table("shop", "t") == nullptr; });
+  get_cluster().run_for(200ms);
+  EXPECT_FALSE(get_cluster().is_refused(0, store_, 1));
+  get_cluster().run_for(1s);
+  EXPECT_TRUE(get_cluster().is_refused(0, store_, 1));
 }
 
 TEST_F(RoundTripTest, NoCacheKeepsBlockedKeyspace) {
