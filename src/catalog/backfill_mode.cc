@@ -20,17 +20,14 @@ absl::StatusOr<bool> edit_table_options(TableDescriptor& table, const Editor<Tab
   return !options.keeps_tombstones() && table.store_format() == kBackfillStoreFormat;
 }
 
-void release_backfill_store(Context& context, const TableDescriptor& table, ChangeCallback on_done) {
-  auto report_result = [on_done = std::move(on_done)](const absl::Status& status) mutable {
-    if (status.ok()) return on_done(true);
-    on_done(absl::DeadlineExceededError(
-        "tombstone_gc has been changed, but not all shards purge the table until the statement is repeated: " +
-        std::string(status.message())));
-  };
+void release_backfill_store(Context& context, const TableDescriptor& table, StatusCallback on_done) {
+  // The descriptor may be that of a later table with this name.
+  if (!is_visible(table) || table.options().keeps_tombstones() || table.store_format() != kBackfillStoreFormat)
+    return on_done(absl::OkStatus());
   const std::optional<ClockMicros> now_micros = context.environment.read_clock();
-  if (!now_micros) return report_result(absl::UnavailableError("the node's clock is not synchronized"));
+  if (!now_micros) return on_done(absl::UnavailableError("the node's clock is not synchronized"));
   context.fence_queue.write_fence(table.keyspace_id(), make_release_mutation(get_store_name(table), *now_micros),
-                                  std::move(report_result));
+                                  std::move(on_done));
 }
 
 }  // namespace tidemark::catalog

@@ -11,7 +11,7 @@ namespace tidemark::catalog {
 // the statement does again. Returns InvalidArgument if the editor starts the mode.
 absl::StatusOr<bool> edit_table_options(TableDescriptor& table, const Editor<TableOptions>& editor);
 
-// Lets the shards purge the store of `table`, a decided descriptor without the mode.
-void release_backfill_store(Context& context, const TableDescriptor& table, ChangeCallback on_done);
+// Lets the shards purge the store of the decided `table`, if that has left the mode.
+void release_backfill_store(Context& context, const TableDescriptor& table, StatusCallback on_done);
 
 }  // namespace tidemark::catalog

@@ -158,10 +158,10 @@ class Catalog : public TableLookup {
   virtual void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done,
                           const StatementPointer& statement = nullptr) = 0;
 
-  // Yields NotFound unless the table has `table_id`, for which the caller has validated `index`, and FailedPrecondition
-  // before format 5. `conditional` skips an index whose name or definition the table has, which is InvalidArgument
-  // otherwise. The names of other tables' indexes are not checked. An `index` that has only a name is never created:
-  // the result is NotFound if the table lacks that name.
+  // Yields NotFound unless the table has `table_id`, for which the caller has validated `index`. `conditional` skips an
+  // index whose definition the table has, which is InvalidArgument otherwise. Yields Aborted if another index of the
+  // keyspace has the name or is taking it; the caller then lists the names again. An `index` that has only a name is
+  // never created: it is skipped or refused if the table has that name, and NotFound otherwise.
   virtual void create_index(TableReference table, uint64_t table_id, IndexDescriptor index, Conditional conditional,
                             ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
   // Yields the names of the tables that have the index, and prevents its creation by an earlier statement.

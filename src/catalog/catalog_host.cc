@@ -9,6 +9,7 @@
 #include "catalog/keyspace_operations.h"
 #include "catalog/loop_cache.h"
 #include "catalog/paxos/paxos_service.h"
+#include "catalog/pending_steps.h"
 #include "catalog/role_operations.h"
 #include "catalog/subscription_service.h"
 #include "catalog/table_operations.h"
@@ -37,9 +38,9 @@ void cancel_abandoned_block(Context& context, const RegisterKey& key, const Desc
   cancel_write_block<Descriptor>(context, key, get_block_id(descriptor), std::move(on_done));
 }
 
-// `record` satisfies is_unfinished_operation.
-void finish_operation(Context& context, const RegisterKey& key, const RegisterRecord& record, Task on_done) {
-  StatusCallback on_finished = [on_done = std::move(on_done)](const absl::Status& /*status*/) mutable { on_done(); };
+void finish_operation(Context& context, const RegisterKey& key, const RegisterRecord& record,
+                      StatusCallback on_finished) {
+  if (!is_unfinished_operation(key, record)) return on_finished(absl::OkStatus());
   if (has_kind(key.name, DescriptorKind::kTable)) {
     const TableDescriptor table = *parse_descriptor<TableDescriptor>(record);
     if (get_block_id(table) != 0) return cancel_abandoned_block(context, key, table, std::move(on_finished));
@@ -56,6 +57,28 @@ void finish_operation(Context& context, const RegisterKey& key, const RegisterRe
     return finish_field_addition(context, keyspace, record.revision(), discard_value(std::move(on_finished)));
   }
   finish_keyspace_drop(context, keyspace, record.revision(), std::move(on_finished));
+}
+
+ResumableOperations make_resumable_operations(Context& context) {
+  static constexpr auto kIgnoreStatus = [](Task on_done) -> StatusCallback {
+    return [on_done = std::move(on_done)](const absl::Status& /*status*/) mutable { on_done(); };
+  };
+  ResumableOperations operations;
+  operations.is_unfinished = [](const RegisterKey& key, const RegisterRecord& record) {
+    return !record.pending_steps().empty() || is_unfinished_operation(key, record);
+  };
+  operations.finish_operation = [&context](const RegisterKey& key, const RegisterRecord& record, Task on_done) {
+    const auto finish_part = [&context, key, record](size_t index, StatusCallback on_step) {
+      (index == 0 ? finish_pending_steps : finish_operation)(context, key, record, std::move(on_step));
+    };
+    run_steps(2, 2, finish_part, kIgnoreStatus(std::move(on_done)));
+  };
+  operations.finish_overdue_steps = [&context](const RegisterKey& key, const RegisterRecord& record,
+                                               uint64_t max_revision, Task on_done) {
+    if (!has_pending_floor(record, max_revision)) return on_done();
+    finish_pending_steps(context, key, record, kIgnoreStatus(std::move(on_done)));
+  };
+  return operations;
 }
 
 // Connects the parts of one loop's catalog.
@@ -214,13 +237,8 @@ class LoopCatalog final : public CatalogHost, public Catalog {
     if (row.record.revision() > 1) node_cache_->invalidate_descriptor(make_cache_key(row.key), row.record.revision());
   };
   const RegisterClient listing_registers_{environment_.scheduler, environment_.shard_client, &invalidate_listed_row_};
-  UpdateResumer resumer_{
-      context_.registers,
-      environment_.region,
-      environment_.options.resume_delay,
-      {is_unfinished_operation, [this](const RegisterKey& key, const RegisterRecord& record, Task on_done) {
-         finish_operation(context_, key, record, std::move(on_done));
-       }}};
+  UpdateResumer resumer_{context_.registers, environment_.region, environment_.options.resume_delay,
+                         make_resumable_operations(context_)};
   FenceCollector fence_collector_{environment_};
   PaxosService paxos_service_{context_.registers, environment_.region, resumer_};
   SubscriptionService subscription_service_{environment_.scheduler, environment_.transport, *node_cache_,

@@ -6,6 +6,7 @@
 #include "catalog/nested_types.h"
 #include "catalog/recovery_ids.h"
 #include "model/mutation.h"
+#include "model/token.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -111,7 +112,9 @@ std::string make_copy_mutation(const std::string& serialized_copy, uint64_t revi
   builder.begin_row(clustering_key.append(copy.subject()));
   builder.set_cell(kCopyAttribute, copy.SerializeAsString());
   std::string mutation = builder.finish_mutation();
-  stamp_mutation(mutation, {.clock_micros = revision});
+  // Two nodes may derive the copy of one table revision from different revisions of its types, which only grow.
+  stamp_mutation(mutation, {revision, static_cast<uint32_t>(serialized_copy.size()),
+                            static_cast<uint64_t>(compute_token(serialized_copy))});
   return mutation;
 }
 

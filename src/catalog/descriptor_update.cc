@@ -2,24 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "catalog/pending_steps.h"
+
 namespace tidemark::catalog {
-namespace {
-
-void publish_edit(Context& context, const RegisterKey& key, uint64_t revision, const Edit& edit,
-                  StatusCallback on_done) {
-  const uint64_t object_id = edit.enforcement.object_id;
-  const bool needs_floor = object_id != 0 && revision > 1 && !context.publisher.is_enforced({object_id, revision});
-  if (!edit.notification && !needs_floor) return on_done(absl::OkStatus());
-  Notification notification = edit.notification.value_or(Notification());
-  notification.set_partition(key.partition);
-  notification.set_name(key.name);
-  notification.set_revision(revision);
-  if (edit.is_awaited) return context.publisher.publish_change(notification, edit.enforcement, std::move(on_done));
-  context.publisher.notify_subscribers(notification);
-  on_done(absl::OkStatus());
-}
-
-}  // namespace
 
 Edit make_event_edit(EventMessage::Change change, EventMessage::Target target, uint64_t keyspace_id,
                      const std::string& object_name) {
@@ -51,44 +36,54 @@ uint64_t generate_object_id(Context& context) {
 }
 
 void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done,
-                   FirstBallot first_ballot) {
+                   FirstBallot first_ballot, UpdatePriority priority) {
   if (!is_valid_key(key)) {
     return on_done(absl::InvalidArgumentError(fmt::format("a name must have 1 to {} bytes", kMaxNameBytes)));
   }
   const auto last_edit = std::make_shared<Edit>();
   const auto proposed_edit = std::make_shared<Edit>();
-  RegisterUpdate update{.key = key, .first_ballot = std::move(first_ballot), .region = context.environment.region};
+  const auto proposed_steps = std::make_shared<PlannedSteps>();
+  RegisterUpdate update{
+      .key = key, .first_ballot = std::move(first_ballot), .region = context.environment.region, .priority = priority};
   if (has_kind(key.name, DescriptorKind::kTable)) update.parent_name = to_underlying(DescriptorKind::kKeyspace);
-  update.updater = [editor = std::move(editor), last_edit, proposed_edit](
+  update.updater = [&context, editor = std::move(editor), last_edit, proposed_edit, proposed_steps](
                        const RegisterRecord& current,
                        const RegisterRecord& parent) -> absl::StatusOr<std::optional<RegisterChange>> {
     RegisterChange change;
     TIDEMARK_ASSIGN_OR_RETURN(*last_edit, editor(current, parent, change));
     if (!last_edit->is_changed && !last_edit->is_recorded) return std::nullopt;
     *proposed_edit = *last_edit;
+    *proposed_steps = plan_steps(context, current, *last_edit);
+    change.pending_steps = proposed_steps->serialized_steps;
     change.max_counted_records = last_edit->max_table_count;
     return change;
   };
-  context.registers.update_register(
-      std::move(update), [&context, key = std::move(key), last_edit, proposed_edit,
-                          on_done = std::move(on_done)](absl::StatusOr<UpdateResult> result) mutable {
-        if (absl::IsOutOfRange(result.status())) {
-          return on_done(absl::ResourceExhaustedError(fmt::format("Keyspace {} has too many tables: {}", key.partition,
-                                                                  std::string(result.status().message()))));
-        }
-        if (!result.ok()) return on_done(result.status());
-        const uint64_t revision = result->record.revision();
-        if (revision != 0) context.cache.invalidate_descriptor(make_cache_key(key), revision);
-        const Edit& edit = result->is_changed ? *proposed_edit : *last_edit;
-        result->is_changed &= edit.is_changed;
-        publish_edit(context, key, revision, edit,
-                     [result = std::move(result), on_done = std::move(on_done)](const absl::Status& status) mutable {
-                       if (status.ok()) return on_done(std::move(result));
-                       on_done(absl::DeadlineExceededError(fmt::format(
-                           "the change is decided, but some nodes may not apply it yet; repeat the statement ({})",
-                           std::string(status.message()))));
-                     });
-      });
+  context.registers.update_register(std::move(update), [&context, key = std::move(key), last_edit, proposed_edit,
+                                                        proposed_steps, on_done = std::move(on_done)](
+                                                           absl::StatusOr<UpdateResult> result) mutable {
+    if (absl::IsOutOfRange(result.status())) {
+      return on_done(absl::ResourceExhaustedError(
+          fmt::format("Keyspace {} has too many tables: {}", key.partition, std::string(result.status().message()))));
+    }
+    if (!result.ok()) return on_done(result.status());
+    const uint64_t revision = result->record.revision();
+    if (revision != 0) context.cache.invalidate_descriptor(make_cache_key(key), revision);
+    const Edit& edit = result->is_changed ? *proposed_edit : *last_edit;
+    const RegisterRecord record = result->record;
+    const bool finishes_steps = result->is_changed && !proposed_steps->includes_earlier_steps &&
+                                record.pending_steps() == proposed_steps->serialized_steps;
+    result->is_changed &= edit.is_changed;
+    run_edit_steps(
+        context, key, record, edit,
+        [&context, key, finishes_steps, result = std::move(result),
+         on_done = std::move(on_done)](const absl::Status& status) mutable {
+          if (status.ok() && finishes_steps) context.registers.clear_pending_steps(key, result->record);
+          if (status.ok()) return on_done(std::move(result));
+          on_done(absl::DeadlineExceededError(fmt::format(
+              "the change is decided, but some nodes may not apply it yet; repeat the statement to wait for them ({})",
+              std::string(status.message()))));
+        });
+  });
 }
 
 Callback<absl::Status> report_completion(absl::StatusOr<bool> result, ChangeCallback on_done) {

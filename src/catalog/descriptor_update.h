@@ -39,6 +39,9 @@ struct Edit {
   // more than this, so that no earlier statement or open proposal can undo it.
   std::optional<Duration> recording_interval;
   bool is_recorded = false;  // Assigned: it writes that revision.
+  // The first attribute in enforcement.definition_copy, which extends to the table's last one.
+  std::optional<uint32_t> first_copied_index;
+  bool releases_tombstones = false;  // release_backfill_store follows the floor.
 };
 
 // A change that no other node needs to hear of.
@@ -74,9 +77,14 @@ using DescriptorEditor = std::function<absl::StatusOr<Edit>(Descriptor& descript
 using RecordEditor = std::function<absl::StatusOr<Edit>(const RegisterRecord& current, const RegisterRecord& parent,
                                                         RegisterChange& change)>;
 
-// Updates the register, then this node's cache, then announces the change.
+// Updates the register, then this node's cache, then runs the steps of the edit (catalog/pending_steps.h).
 void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done,
-                   FirstBallot first_ballot = {});
+                   FirstBallot first_ballot = {}, UpdatePriority priority = UPDATE_PRIORITY_NORMAL);
+
+inline UpdatePriority get_update_priority(const Ordering& ordering) {
+  if (ordering.role_authority == RoleAuthority::kDelegated) return UPDATE_PRIORITY_LOW;
+  return ordering.role_authority == RoleAuthority::kSuperuser ? UPDATE_PRIORITY_HIGH : UPDATE_PRIORITY_NORMAL;
+}
 
 // As update_record, on the parsed descriptor, whose unknown fields are preserved.
 template <typename Descriptor>
@@ -118,7 +126,7 @@ void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descr
         on_done(Updated<Descriptor>{result->is_changed, result->record.revision(), *std::move(descriptor),
                                     result->first_ballot});
       },
-      std::move(first_ballot));
+      std::move(first_ballot), get_update_priority(ordering));
 }
 
 // As update_descriptor, for a statement that consists of this one update.

@@ -6,6 +6,7 @@
 #include "catalog/definition_copies.h"
 #include "catalog/keyspace_operations.h"
 #include "catalog/shard_broadcast.h"
+#include "catalog/type_operations.h"
 #include "catalog/type_usage.h"
 
 namespace tidemark::catalog {
@@ -130,7 +131,10 @@ struct Addition {
 };
 
 void run_addition(Context& context, const Addition& addition, ChangeCallback on_done) {
-  auto record_field = [&context, addition](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
+  const auto is_being_dropped = std::make_shared<bool>();  // As of the editor's last run.
+  auto record_field = [&context, addition, is_being_dropped](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
+    *is_being_dropped = is_type_marked(keyspace, addition.pending.type_name());
+    if (*is_being_dropped) return Edit{};
     if (addition.conditional == Conditional::kYes && find_field(keyspace, addition.pending) != nullptr) {
       return Edit{.enforcement = {keyspace.keyspace_id()}};
     }
@@ -140,9 +144,15 @@ void run_addition(Context& context, const Addition& addition, ChangeCallback on_
     TIDEMARK_RETURN_IF_ERROR(validate_against_types(context.environment, keyspace));
     return make_silent_edit();
   };
-  auto finish_pending_field = [&context, addition,
+  auto finish_pending_field = [&context, addition, is_being_dropped,
                                on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
     if (!result.ok()) return on_done(result.status());
+    if (!result->is_changed && *is_being_dropped) {
+      return settle_type_drop(context, *result, addition.pending.type_name(),
+                              [&context, addition, on_done = std::move(on_done)](const absl::Status& status) mutable {
+                                status.ok() ? run_addition(context, addition, std::move(on_done)) : on_done(status);
+                              });
+    }
     KeyspaceDescriptor keyspace = result->descriptor;
     const bool is_own = result->is_changed;
     if (!is_own && addition.conditional == Conditional::kYes && find_field(keyspace, addition.pending) != nullptr) {

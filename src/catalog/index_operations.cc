@@ -5,13 +5,17 @@
 
 #include <algorithm>
 
+#include "catalog/index_claims.h"
 #include "catalog/keyspace_operations.h"
 #include "catalog/shard_broadcast.h"
+#include "catalog/type_usage.h"
 #include "model/secondary_index.h"
 #include "model/token.h"
 
 namespace tidemark::catalog {
 namespace {
+
+using UpdatedTable = absl::StatusOr<Updated<TableDescriptor>>;
 
 Ordering make_ordering(const StatementPointer& statement, ChangeKind kind, const std::string& index_name) {
   return {.statement = statement,
@@ -20,17 +24,14 @@ Ordering make_ordering(const StatementPointer& statement, ChangeKind kind, const
           .group_subject_id = kAllIndexesSubject};
 }
 
-bool has_index(const TableDescriptor& table, const std::string& index_name) {
-  return std::ranges::count(table.indexes(), index_name, &IndexDescriptor::name) > 0;
-}
-
-// Returns InvalidArgument if `table` has an index with the name or the definition of `index`.
+// Returns InvalidArgument if `table` has the definition of `index`, or its name if it has no definition.
 absl::Status check_index_new(const TableDescriptor& table, const IndexDescriptor& index) {
-  if (has_index(table, index.name()))
-    return absl::InvalidArgumentError(fmt::format("Index '{}' already exists", index.name()));
   for (const IndexDescriptor& other : table.indexes()) {
-    if (other.attribute_name() == index.attribute_name() && other.target() == index.target() &&
-        other.class_name().empty() == index.class_name().empty()) {
+    const bool is_duplicate = other.attribute_name() == index.attribute_name() && other.target() == index.target() &&
+                              other.class_name().empty() == index.class_name().empty();
+    if (other.name() == index.name() && (is_duplicate || index.attribute_name().empty()))
+      return absl::InvalidArgumentError(fmt::format("Index '{}' already exists", index.name()));
+    if (is_duplicate) {
       return absl::InvalidArgumentError(
           fmt::format("Index {} is a duplicate of existing index {}", index.name(), other.name()));
     }
@@ -54,14 +55,13 @@ void publish_definitions(Context& context, const TableDescriptor& table, uint64_
 
 // No statement waits for the definitions: a shard without them scans. The catalog's replicas finish the change.
 void change_indexes(Context& context, const TableReference& reference, DescriptorEditor<TableDescriptor> editor,
-                    const Ordering& ordering, ChangeCallback on_done) {
+                    const Ordering& ordering, ResultCallback<Updated<TableDescriptor>> on_done) {
   update_descriptor<TableDescriptor>(
       context, make_table_key(reference), std::move(editor),
-      [&context, on_done = std::move(on_done)](const absl::StatusOr<Updated<TableDescriptor>>& result) mutable {
-        if (!result.ok()) return on_done(result.status());
-        if (result->is_changed && is_visible(result->descriptor))
+      [&context, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
+        if (result.ok() && result->is_changed && result->descriptor.has_unpublished_indexes())
           publish_definitions(context, result->descriptor, result->revision, [](const absl::Status& /*status*/) {});
-        on_done(result->is_changed);
+        on_done(result);
       },
       ordering);
 }
@@ -69,6 +69,73 @@ void change_indexes(Context& context, const TableReference& reference, Descripto
 Edit make_index_edit(TableDescriptor& table) {
   table.set_has_unpublished_indexes(true);
   return make_alteration_edit(table, /*changes_mutations=*/false);
+}
+
+struct IndexCreation {
+  TableReference reference;
+  uint64_t table_id = 0;
+  IndexDescriptor index;
+  Conditional conditional{};
+  Ordering ordering;
+  uint64_t enforced_claim_id = 0;
+  bool needs_enforcement = false;  // As of the editor's last run.
+};
+
+// Claims the name, or adds the index once its claim is enforced. Both check every precondition.
+absl::StatusOr<Edit> edit_indexed_table(Context& context, IndexCreation& creation, TableDescriptor& table,
+                                        const RegisterRecord& parent) {
+  const IndexDescriptor& index = creation.index;
+  creation.needs_enforcement = false;
+  TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace, resolve_reference(creation.reference, table, parent));
+  if (table.table_id() != creation.table_id) return make_not_found_error(make_table_key(creation.reference));
+  // A repetition needs no floor: a node that refuses a query for lack of the index reads the table strongly.
+  if (absl::Status status = check_index_new(table, index); !status.ok())
+    return skip_or_fail(creation.conditional, status, kCreationRecordingInterval);
+  const auto attribute = std::ranges::find(table.attributes(), index.attribute_name(), &Attribute::name);
+  if (attribute == table.attributes().end())
+    return absl::NotFoundError(fmt::format("Index '{}' doesn't exist", index.name()));
+  if (has_index(table, index.name())) return make_name_conflict_error(index.name());
+  TIDEMARK_RETURN_IF_ERROR(check_statement_order(
+      creation.ordering.statement, get_removal_micros(keyspace.statement_times(), creation.ordering.subject_id)));
+  if (table.indexes_size() >= kMaxIndexCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("Table {} has reached the limit of {} indexes", table.name(), kMaxIndexCount));
+  }
+  TableDescriptor indexed_table = table;
+  *indexed_table.add_indexes() = index;
+  std::ranges::sort(*indexed_table.mutable_indexes(), {}, &IndexDescriptor::name);
+  if (!attribute->user_type_names().empty()) {
+    TIDEMARK_RETURN_IF_ERROR(
+        validate_new_uses(context.environment, keyspace, {.attributes = {{&indexed_table, &*attribute}}}));
+  }
+  if (creation.enforced_claim_id == 0) {
+    creation.needs_enforcement = true;
+    return add_claim(context, table, index.name());
+  }
+  if (!remove_claim(indexed_table, creation.enforced_claim_id)) return make_name_conflict_error(index.name());
+  table = std::move(indexed_table);
+  return make_index_edit(table);
+}
+
+void run_creation(Context& context, const std::shared_ptr<IndexCreation>& creation, ChangeCallback on_done) {
+  change_indexes(
+      context, creation->reference,
+      [&context, creation](TableDescriptor& table, const RegisterRecord& parent) {
+        return edit_indexed_table(context, *creation, table, parent);
+      },
+      creation->ordering,
+      [&context, creation, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        const bool has_claimed = creation->enforced_claim_id == 0 && result->is_changed;
+        if (!has_claimed && !creation->needs_enforcement) return on_done(result->is_changed);
+        const std::string& name = creation->index.name();
+        creation->enforced_claim_id = get_claim_id(result->descriptor, name);
+        if (creation->enforced_claim_id == 0) return on_done(make_name_conflict_error(name));
+        enforce_claim(context, result->descriptor, name,
+                      [&context, creation, on_done = std::move(on_done)](const absl::Status& status) mutable {
+                        status.ok() ? run_creation(context, creation, std::move(on_done)) : on_done(status);
+                      });
+      });
 }
 
 }  // namespace
@@ -96,28 +163,10 @@ void create_index(Context& context, const TableReference& reference, uint64_t ta
                   Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
   if (absl::Status status = check_indexes_available(context.environment); !status.ok()) return on_done(status);
   const Ordering ordering = make_ordering(statement, ChangeKind::kAddition, index.name());
-  change_indexes(
-      context, reference,
-      [reference, table_id, index = std::move(index), conditional, ordering](
-          TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
-        TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace, resolve_reference(reference, table, parent));
-        if (table.table_id() != table_id) return make_not_found_error(make_table_key(reference));
-        if (index.attribute_name().empty() && !has_index(table, index.name()))
-          return absl::NotFoundError(fmt::format("Index '{}' doesn't exist", index.name()));
-        // A repetition needs no floor: a node that refuses a query for lack of the index reads the table strongly.
-        if (absl::Status status = check_index_new(table, index); !status.ok())
-          return skip_or_fail(conditional, status, kCreationRecordingInterval);
-        TIDEMARK_RETURN_IF_ERROR(check_statement_order(
-            ordering.statement, get_removal_micros(keyspace.statement_times(), ordering.subject_id)));
-        if (table.indexes_size() >= kMaxIndexCount) {
-          return absl::InvalidArgumentError(
-              fmt::format("Table {} has reached the limit of {} indexes", table.name(), kMaxIndexCount));
-        }
-        *table.add_indexes() = index;
-        std::ranges::sort(*table.mutable_indexes(), {}, &IndexDescriptor::name);
-        return make_index_edit(table);
-      },
-      ordering, std::move(on_done));
+  run_creation(
+      context,
+      std::make_shared<IndexCreation>(IndexCreation{reference, table_id, std::move(index), conditional, ordering}),
+      std::move(on_done));
 }
 
 void begin_index_drop(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
@@ -160,7 +209,10 @@ void drop_index(Context& context, const TableReference& reference, const std::st
         table.mutable_indexes()->erase(index);
         return make_index_edit(table);
       },
-      make_ordering(statement, ChangeKind::kRemoval, index_name), std::move(on_done));
+      make_ordering(statement, ChangeKind::kRemoval, index_name),
+      [on_done = std::move(on_done)](const UpdatedTable& result) mutable {
+        result.ok() ? on_done(result->is_changed) : on_done(result.status());
+      });
 }
 
 }  // namespace tidemark::catalog

@@ -19,12 +19,17 @@ Edit make_role_edit(const Enforcement& enforcement) {
 
 // Applies `editor` to the role if it exists.
 void change_role(Context& context, const std::string& role_name, Conditional conditional,
-                 std::function<absl::StatusOr<Edit>(RoleDescriptor&)> editor, const Ordering& ordering,
+                 std::function<absl::StatusOr<Edit>(RoleDescriptor&)> editor, Ordering ordering,
                  ChangeCallback on_done) {
   const RegisterKey key = make_role_key(role_name);
+  const Authorization authorization = ordering.statement ? ordering.statement->get_authorization() : Authorization();
+  if (ordering.statement)
+    ordering.role_authority = authorization.is_delegated ? RoleAuthority::kDelegated : RoleAuthority::kSuperuser;
   change_descriptor<RoleDescriptor>(
       context, key,
-      [key, conditional, editor = std::move(editor)](RoleDescriptor& role, const RegisterRecord& /*parent*/) {
+      [key, conditional, authorization, editor = std::move(editor)](
+          RoleDescriptor& role, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+        if (authorization.check_role) TIDEMARK_RETURN_IF_ERROR(authorization.check_role(role));
         if (is_visible(role)) return editor(role);
         absl::StatusOr<Edit> edit = skip_or_fail(conditional, make_not_found_error(key));
         // The drop may have timed out before its floor was raised.
@@ -131,6 +136,8 @@ void reserve_keyspace_id(Context& context, const RolePointer& creator, const std
       context, key,
       [=, &context](RoleDescriptor& role, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
         if (!is_visible(role) || role.role_id() != creator->descriptor.role_id()) return make_not_found_error(key);
+        if (!role.can_login() || (get_permissions(role, 0) & PERMISSION_CREATE) == 0)
+          return absl::PermissionDeniedError(describe_key(key) + " may no longer create keyspaces");
         if (absl::c_any_of(role.grants(), is_reservation)) return Edit{.notification = Notification()};
         Grant& grant = *role.add_grants();
         grant.set_keyspace_name(keyspace_name);
@@ -146,7 +153,8 @@ void reserve_keyspace_id(Context& context, const RolePointer& creator, const std
         const auto& grants = result->descriptor.grants();
         const auto grant = absl::c_find_if(grants, is_reservation);
         grant == grants.end() ? on_done(make_not_found_error(key)) : on_done(*grant);
-      });
+      },
+      {.kind = ChangeKind::kAddition, .subject_id = kAllKeyspacesSubject, .role_authority = RoleAuthority::kDelegated});
 }
 
 }  // namespace tidemark::catalog

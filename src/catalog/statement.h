@@ -1,7 +1,11 @@
 #pragma once
 
+#include <absl/status/status.h>
+
+#include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/scheduler.h"
@@ -9,10 +13,22 @@
 
 namespace tidemark::catalog {
 
+class RoleDescriptor;
+
+// On what a statement that changes a role rests.
+struct Authorization {
+  bool is_delegated = false;  // The client's role is no superuser.
+  // Optional. Runs in each edit of the changed role, which may be missing, and yields that edit's error.
+  std::function<absl::Status(const RoleDescriptor&)> check_role;
+};
+
 // The client's request behind a change. The catalog refuses the change if it would undo a later statement or write.
 class Statement {
  public:
   virtual ~Statement() = default;
+
+  [[nodiscard]] const Authorization& get_authorization() const { return authorization_; }
+  void set_authorization(Authorization authorization) { authorization_ = std::move(authorization); }
 
   // The cluster time at which the client started it. Constant once known; nullopt until the node has a clock.
   virtual std::optional<ClockMicros> find_start_micros() = 0;
@@ -42,6 +58,8 @@ class Statement {
   [[nodiscard]] virtual ClockMicros advance_version(ClockMicros version_micros, Duration delay) const {
     return version_micros + delay / std::chrono::microseconds(1);
   }
+
+  Authorization authorization_;
 };
 
 // Null for a change that takes effect whenever it runs.

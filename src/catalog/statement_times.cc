@@ -38,12 +38,20 @@ SubjectTimes& find_or_add_subject(uint64_t subject_id, StatementTimes& times) {
         std::min_element(subjects.begin(), subjects.end(), [](const SubjectTimes& left, const SubjectTimes& right) {
           return get_conflict_time(ChangeKind::kReplacement, left) < get_conflict_time(ChangeKind::kReplacement, right);
         });
-    raise_times(oldest->addition_micros(), oldest->removal_micros(), times);
+    raise_times(std::max(oldest->addition_micros(), oldest->delegated_micros()), oldest->removal_micros(), times);
     subjects.erase(oldest);
   }
   SubjectTimes& added = *subjects.Add();
   added.set_subject_id(subject_id);
   return added;
+}
+
+Duration record_delegation(ClockMicros start_micros, SubjectTimes& subject) {
+  constexpr ClockMicros kBackdatingMicros = kDelegationBackdating / std::chrono::microseconds(1);
+  raise_times(start_micros - std::min(start_micros, kBackdatingMicros), 0, subject);
+  const ClockMicros advance_micros = start_micros - std::min(start_micros, subject.delegated_micros());
+  subject.set_delegated_micros(subject.delegated_micros() + advance_micros);
+  return std::chrono::microseconds(advance_micros);
 }
 
 }  // namespace
@@ -69,6 +77,8 @@ absl::Status check_statement_times(const Ordering& ordering, const StatementTime
       continue;
     }
     conflict_micros = std::max(conflict_micros, get_conflict_time(ordering.kind, subject));
+    if (ordering.role_authority == RoleAuthority::kDelegated && ordering.kind != ChangeKind::kAddition)
+      conflict_micros = std::max(conflict_micros, subject.delegated_micros());
   }
   return check_statement_order(ordering.statement, conflict_micros, ordering.tolerance);
 }
@@ -82,6 +92,14 @@ StatementTimes complete_statement_times(StatementTimes times, ClockMicros change
 
 Duration record_statement(const Ordering& ordering, bool is_changed, ClockMicros now_micros, StatementTimes& times) {
   const ClockMicros start_micros = ordering.statement ? ordering.statement->find_start_micros().value_or(0) : 0;
+  if (ordering.role_authority == RoleAuthority::kDelegated && ordering.kind != ChangeKind::kRemoval)
+    return record_delegation(start_micros, find_or_add_subject(ordering.subject_id, times));
+  // compute_restriction_digest must change, also if a later removal is recorded or the start is unknown.
+  if (ordering.role_authority != RoleAuthority::kNotApplicable && ordering.kind != ChangeKind::kAddition &&
+      ordering.subject_id != kWholeObject) {
+    SubjectTimes& subject = find_or_add_subject(ordering.subject_id, times);
+    subject.set_removal_micros(subject.removal_micros() + 1);
+  }
   if (start_micros == 0) return {};
   const ClockMicros addition_micros = ordering.kind == ChangeKind::kRemoval ? 0 : start_micros;
   const ClockMicros removal_micros = ordering.kind == ChangeKind::kAddition ? 0 : start_micros;
@@ -93,6 +111,15 @@ Duration record_statement(const Ordering& ordering, bool is_changed, ClockMicros
     return advance;
   }
   return raise_times(addition_micros, removal_micros, find_or_add_subject(ordering.subject_id, times));
+}
+
+uint64_t compute_restriction_digest(const RoleDescriptor& role, uint64_t subject_id) {
+  uint64_t digest = role.role_id() + role.statement_times().removal_micros();
+  for (const SubjectTimes& subject : role.statement_times().subjects()) {
+    const uint64_t id = subject.subject_id();
+    if (id == subject_id || id == kAllKeyspacesSubject || id == kOptionsSubject) digest += subject.removal_micros();
+  }
+  return digest;
 }
 
 void record_replacement(uint64_t subject_id, ClockMicros start_micros, StatementTimes& times) {

@@ -26,6 +26,9 @@ inline uint64_t get_grant_subject(const Grant& grant) {
 }
 uint64_t get_type_subject(const std::string& type_name);
 
+// On whose behalf a role is changed.
+enum class RoleAuthority : uint8_t { kNotApplicable, kSuperuser, kDelegated };
+
 struct Ordering {
   StatementPointer statement;  // Null: the update is neither checked nor recorded.
   ChangeKind kind{};
@@ -34,6 +37,7 @@ struct Ordering {
   // A subject that includes subject_id. An addition without effect is recorded there, so that one revision serves the
   // concurrent statements on all of its parts.
   std::optional<uint64_t> group_subject_id;
+  RoleAuthority role_authority = RoleAuthority::kNotApplicable;
 };
 
 // Returns DeadlineExceeded if `other_micros` may be more than `tolerance` after the start of `statement`.
@@ -49,6 +53,10 @@ StatementTimes complete_statement_times(StatementTimes times, ClockMicros change
 // Adds the statement's start to `times`, and returns how far that advanced them. A group subject also gets
 // `now_micros`, which covers the statements that are waiting for this revision.
 Duration record_statement(const Ordering& ordering, bool is_changed, ClockMicros now_micros, StatementTimes& times);
+
+// Returns a number that changes with each REVOKE on `subject_id` or on all keyspaces, each ALTER by a superuser, and
+// each drop of `role`.
+uint64_t compute_restriction_digest(const RoleDescriptor& role, uint64_t subject_id);
 
 // Adds a replacement of `subject_id` that started at `start_micros` to `times`.
 void record_replacement(uint64_t subject_id, ClockMicros start_micros, StatementTimes& times);

@@ -142,6 +142,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   const ClockMicros start_micros = std::max(get_removal_time(context.environment, table), now_micros);
   table = definition;
   table.clear_attributes();
+  table.clear_index_claims();
   TIDEMARK_RETURN_IF_ERROR(append_attributes(table, definition.attributes(), keyspace, Conditional::kNo));
   const bool is_restored = definition.table_id() != 0;
   const bool has_format_5 = context.environment.format_gate.is_active(format::kFormat5);
@@ -443,6 +444,7 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         Edit edit = make_alteration_edit(table, /*changes_mutations=*/false);
         edit.enforcement.definition_copy =
             make_attribute_copy(keyspace, table, previous_count, table.attributes_size());
+        if (!edit.enforcement.definition_copy.empty()) edit.first_copied_index = previous_count;
         return edit;
       },
       std::move(on_done), {.statement = statement, .kind = ChangeKind::kAddition, .subject_id = kColumnsSubject});
@@ -450,24 +452,19 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
 
 void alter_table(Context& context, const TableReference& reference, Editor<TableOptions> editor,
                  const StatementPointer& statement, ChangeCallback on_done) {
-  const auto needs_release = std::make_shared<bool>(false);
-  update_descriptor<TableDescriptor>(
+  change_descriptor<TableDescriptor>(
       context, make_table_key(reference),
-      [reference, needs_release, editor = std::move(editor)](TableDescriptor& table,
-                                                             const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+      [reference, editor = std::move(editor)](TableDescriptor& table,
+                                              const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
         const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
-        TIDEMARK_ASSIGN_OR_RETURN(*needs_release, edit_table_options(table, editor));
+        TIDEMARK_ASSIGN_OR_RETURN(const bool needs_release, edit_table_options(table, editor));
         TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
-        return make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
+        Edit edit = make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
+        edit.releases_tombstones = needs_release;
+        return edit;
       },
-      [&context, needs_release, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
-        if (!result.ok()) return on_done(result.status());
-        // The descriptor may be that of a later table with this name.
-        if (!*needs_release || result->descriptor.options().keeps_tombstones()) return on_done(result->is_changed);
-        release_backfill_store(context, result->descriptor, std::move(on_done));
-      },
-      {.statement = statement, .kind = ChangeKind::kReplacement, .subject_id = kOptionsSubject});
+      std::move(on_done), {.statement = statement, .kind = ChangeKind::kReplacement, .subject_id = kOptionsSubject});
 }
 
 void truncate_table(Context& context, const TableReference& reference, const StatementPointer& statement,
@@ -517,6 +514,7 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
     current.clear_attributes();
     current.clear_options();
     current.clear_indexes();
+    current.clear_index_claims();
     current.clear_has_unpublished_indexes();
     current.clear_write_block();
     Edit edit = make_table_edit(EventMessage::CHANGE_DROPPED, current);

@@ -27,6 +27,10 @@ inline constexpr Duration kStatementTolerance = std::chrono::milliseconds(200);
 // A DROP that has stopped the writes may override a statement that started up to this much later. Otherwise clients
 // that repeat CREATE IF NOT EXISTS would cancel every drop.
 inline constexpr Duration kRemovalTolerance = std::chrono::milliseconds(1500);
+// Likewise, a superuser's statement on a role may override a GRANT or ALTER by another role that started
+// kRemovalTolerance later. Otherwise a role could prevent its own removal. These are recorded this much before their
+// start.
+inline constexpr Duration kDelegationBackdating = kRemovalTolerance - kStatementTolerance;
 // From the start of its statement, unless the removal ends earlier.
 inline constexpr Duration kWritePauseDuration = std::chrono::milliseconds(1500);
 // A statement without effect is recorded unless the recorded start is at most this much earlier.

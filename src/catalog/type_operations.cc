@@ -77,7 +77,7 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
   auto add_type = [&context, type, statement, is_being_dropped, recording_delay,
                    conditional](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
     const int index = find_type_index(keyspace, type.name());
-    *is_being_dropped = conditional == Conditional::kYes && index >= 0 && keyspace.user_types(index).drop_id() != 0;
+    *is_being_dropped = conditional == Conditional::kYes && is_type_marked(keyspace, type.name());
     const bool is_skipped = conditional == Conditional::kYes && index >= 0 && !*is_being_dropped;
     *recording_delay = is_skipped ? get_recording_delay(context, keyspace, statement) : Duration::zero();
     if (*is_being_dropped || *recording_delay > Duration::zero()) return Edit{};
@@ -101,11 +101,8 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
         if (result->is_changed || (!*is_being_dropped && !is_deferred)) return on_done(result->is_changed);
         StatusCallback repeat_creation = [=, &context,
                                           on_done = std::move(on_done)](const absl::Status& status) mutable {
-          // After these two errors, the drop has ended without effect.
-          if (status.ok() || absl::IsInvalidArgument(status) || absl::IsAborted(status)) {
-            return create_type(context, keyspace_name, keyspace_id, type, conditional, statement, std::move(on_done));
-          }
-          on_done(absl::UnavailableError(fmt::format("Type {} is still being dropped", type.name())));
+          if (!status.ok()) return on_done(status);
+          create_type(context, keyspace_name, keyspace_id, type, conditional, statement, std::move(on_done));
         };
         if (is_deferred) {
           context.environment.scheduler.schedule_task(
@@ -113,10 +110,7 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
               [repeat_creation = std::move(repeat_creation)]() mutable { repeat_creation(absl::OkStatus()); });
           return;
         }
-        const KeyspaceDescriptor& keyspace = result->descriptor;
-        const int index = find_type_index(keyspace, type.name());
-        if (index < 0 || keyspace.user_types(index).drop_id() == 0) return repeat_creation(absl::OkStatus());
-        finish_type_drop(context, keyspace, result->revision, keyspace.user_types(index), std::move(repeat_creation));
+        settle_type_drop(context, *result, type.name(), std::move(repeat_creation));
       },
       ordering);
 }
@@ -153,16 +147,31 @@ const UserType* find_marked_type(const KeyspaceDescriptor& keyspace) {
   return is_visible(keyspace) && iterator != keyspace.user_types().end() ? &*iterator : nullptr;
 }
 
+void settle_type_drop(Context& context, const Updated<KeyspaceDescriptor>& keyspace, const std::string& type_name,
+                      StatusCallback on_done) {
+  if (!is_type_marked(keyspace.descriptor, type_name)) return on_done(absl::OkStatus());
+  const UserType& type = keyspace.descriptor.user_types(find_type_index(keyspace.descriptor, type_name));
+  finish_type_drop(context, keyspace.descriptor, keyspace.revision, type,
+                   [type_name, on_done = std::move(on_done)](const absl::Status& status) mutable {
+                     const bool has_ended = status.ok() || absl::IsInvalidArgument(status) || absl::IsAborted(status);
+                     on_done(has_ended
+                                 ? absl::OkStatus()
+                                 : absl::UnavailableError(fmt::format("Type {} is still being dropped", type_name)));
+                   });
+}
+
 void finish_type_drop(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision, const UserType& type,
                       StatusCallback on_done) {
   TIDEMARK_CHECK(type.drop_id() != 0, "type {} is not marked at revision={}", type.name(), revision);
   const auto verdict = std::make_shared<absl::Status>();
-  auto apply_verdict = [verdict, type](KeyspaceDescriptor& current,
-                                       const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+  // If another node has finished the drop, a later use may be that of a new type with this name.
+  const auto has_earlier_use = std::make_shared<bool>(false);
+  auto apply_verdict = [verdict, has_earlier_use, type](KeyspaceDescriptor& current,
+                                                        const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
     const int index = find_type_index(current, type.name());
-    if (index < 0) return Edit{};
-    if (current.user_types(index).drop_id() != type.drop_id()) {
-      if (!verdict->ok()) return Edit{};
+    if (index < 0 && verdict->ok()) return Edit{};
+    if (index < 0 || current.user_types(index).drop_id() != type.drop_id()) {
+      if (index >= 0 && *has_earlier_use) return Edit{};
       return absl::AbortedError("a concurrent DROP TYPE finished first");
     }
     if (!verdict->ok()) {
@@ -174,9 +183,10 @@ void finish_type_drop(Context& context, const KeyspaceDescriptor& keyspace, uint
   };
   list_settled_tables(
       context, keyspace, revision,
-      [verdict, type_name = type.name()](const std::vector<TableDescriptor>& tables) {
+      [verdict, has_earlier_use, revision, type_name = type.name()](const std::vector<TableDescriptor>& tables) {
         for (const TableDescriptor& table : tables) {
           if (!uses_type(table.attributes(), type_name)) continue;
+          *has_earlier_use |= table.keyspace_revision() <= revision;
           verdict->Update(make_type_in_use_error(table.keyspace_name(), type_name, "table " + table.name()));
         }
       },

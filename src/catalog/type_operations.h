@@ -23,4 +23,9 @@ const UserType* find_marked_type(const KeyspaceDescriptor& keyspace);
 void finish_type_drop(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision, const UserType& type,
                       StatusCallback on_done);
 
+// Ends the drop that has marked the type in `keyspace`, if any, with or without effect. A statement that relies on the
+// type calls this first, because the drop would undo it. Fails with Unavailable.
+void settle_type_drop(Context& context, const Updated<KeyspaceDescriptor>& keyspace, const std::string& type_name,
+                      StatusCallback on_done);
+
 }  // namespace tidemark::catalog

@@ -16,6 +16,11 @@ int find_type_index(const KeyspaceDescriptor& keyspace, const std::string& type_
   return -1;
 }
 
+bool is_type_marked(const KeyspaceDescriptor& keyspace, const std::string& type_name) {
+  const int index = find_type_index(keyspace, type_name);
+  return index >= 0 && keyspace.user_types(index).drop_id() != 0;
+}
+
 absl::Status make_missing_type_error(const std::string& keyspace_name, const std::string& type_name) {
   return absl::NotFoundError(fmt::format("Type {}.{} does not exist", keyspace_name, type_name));
 }

@@ -15,6 +15,9 @@ using TypeNames = google::protobuf::RepeatedPtrField<std::string>;
 // Returns the index of the type in `keyspace`, or -1.
 int find_type_index(const KeyspaceDescriptor& keyspace, const std::string& type_name);
 
+// Whether the type exists, and a DROP TYPE is checking its uses.
+bool is_type_marked(const KeyspaceDescriptor& keyspace, const std::string& type_name);
+
 absl::Status make_missing_type_error(const std::string& keyspace_name, const std::string& type_name);
 
 // Whether one of `members`, which are attributes or fields, names the type.

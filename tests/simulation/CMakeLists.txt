@@ -25,6 +25,7 @@ add_test(NAME simulation_unsynced_peer_entries COMMAND simulate --scenario damag
 add_test(NAME simulation_directory_seeds COMMAND simulate --scenario directory --first-seed 1 --seed-count 300)
 add_test(NAME simulation_driver_seeds COMMAND simulate --scenario driver --first-seed 1 --seed-count 500)
 add_test(NAME simulation_catalog_seeds COMMAND simulate --scenario catalog --first-seed 1 --seed-count 200)
+add_test(NAME simulation_role_seeds COMMAND simulate --scenario roles --first-seed 1 --seed-count 60)
 add_test(NAME simulation_membership_seeds COMMAND simulate --scenario membership --first-seed 1 --seed-count 200)
 add_test(NAME simulation_cql_seeds COMMAND simulate --scenario cql --first-seed 1 --seed-count 130)
 add_test(NAME simulation_cql_order_seeds

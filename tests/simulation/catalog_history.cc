@@ -55,6 +55,14 @@ void CatalogHistory::record_table(uint64_t revision, const TableDescriptor& tabl
   store_names_.insert(catalog::get_store_name(table));
 }
 
+std::vector<uint64_t> CatalogHistory::list_outdated_revisions(const TableDescriptor& latest) const {
+  std::vector<uint64_t> revisions;
+  for (const auto& [revision, table] : table_revisions_.at(latest.table_id())) {
+    if (table.attributes_size() < latest.attributes_size()) revisions.push_back(revision);
+  }
+  return revisions;
+}
+
 void CatalogHistory::check_growth(uint64_t revision, const TableDescriptor& table) {
   std::map<uint64_t, TableDescriptor>& revisions = table_revisions_[table.table_id()];
   for (const auto& [other_revision, other] : revisions) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "catalog/descriptors.pb.h"
 #include "model/store_name.h"
@@ -20,6 +21,9 @@ class CatalogHistory {
   // Requires one descriptor per revision, one table per generation and per definition, the complete proposed attribute
   // list, and attribute lists that only grow.
   void record_table(uint64_t revision, const catalog::TableDescriptor& table);
+
+  // Returns the recorded revisions of `latest` that lack one of its attributes.
+  [[nodiscard]] std::vector<uint64_t> list_outdated_revisions(const catalog::TableDescriptor& latest) const;
 
   [[nodiscard]] const std::set<StoreName>& get_store_names() const { return store_names_; }
 

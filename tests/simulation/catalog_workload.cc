@@ -117,6 +117,32 @@ void CatalogWorkload::start_next_statement() {
   retire_store(reference);
 }
 
+void CatalogWorkload::start_next_role_statement() {
+  simulator_.schedule_event(simulator_.draw_duration({}, milliseconds(120)), [this] { start_next_role_statement(); });
+  if (!is_running_) return;
+  // A name is in use for about two seconds, so that few later statements hide an interrupted one.
+  const std::string name = fmt::format("role{}", simulator_.get_time() / milliseconds(250) + simulator_.draw_index(8));
+  role_names_.insert(name);
+  catalog::RoleDescriptor role;
+  role.set_name(name);
+  role.add_grants()->set_permissions(catalog::PERMISSION_ALL);
+  catalog::Grant grant;
+  grant.set_permissions(1U << simulator_.draw_index(6));
+  run_on_random_node([&](CatalogNode& node) {
+    catalog::Catalog& catalog = node.get_catalog();
+    catalog.load_role(
+        name, Freshness::kStrong, [=, this, &catalog](const absl::StatusOr<catalog::RolePointer>& loaded) {
+          const auto expect_success = [this](const char* statement) { return expect_result(statement, [](bool) {}); };
+          if (!loaded.ok()) return catalog.create_role(role, Conditional::kYes, expect_success("create role"));
+          role_history_.record_role(**loaded);
+          const size_t choice = simulator_.draw_index(3);
+          if (choice == 0) return catalog.grant_permissions(name, grant, expect_success("grant"));
+          if (choice == 1) return catalog.revoke_permissions(name, grant, expect_success("revoke"));
+          catalog.drop_role(name, Conditional::kYes, expect_success("drop role"));
+        });
+  });
+}
+
 void CatalogWorkload::use_cached_table(const Reference& reference) {
   run_on_random_node([&](CatalogNode& node) {
     node.get_catalog().load_table(
@@ -297,6 +323,29 @@ void CatalogWorkload::require_refused_write(CatalogNode& node, const StoreName& 
   });
 }
 
+void CatalogWorkload::require_floor_above(const StoreName& store_name, const ObjectRevision& revision,
+                                          const std::string& object_name) {
+  std::string guards;
+  append_revision_guard(guards, store_name, revision);
+  run_on_random_node([&](CatalogNode& node) {
+    require_refused_write(
+        node, store_name, guards,
+        fmt::format("P11: a write with the outdated revision {} of {}", revision.revision, object_name));
+  });
+}
+
+void CatalogWorkload::check_role_floors() {
+  for (const std::string& name : role_names_) {
+    const auto check_role = [this, name](const absl::StatusOr<catalog::RolePointer>& role) {
+      if (!role.ok() && !absl::IsNotFound(role.status())) throw Violation("the healed cluster cannot load {}", name);
+      const catalog::RoleDescriptor latest = role.ok() ? (*role)->descriptor : catalog::RoleDescriptor();
+      for (const ObjectRevision& revision : role_history_.list_withdrawn_revisions(name, latest))
+        require_floor_above({kFirstUserTableId, 1}, revision, name);
+    };
+    run_on_random_node([&](CatalogNode& node) { node.get_catalog().load_role(name, Freshness::kStrong, check_role); });
+  }
+}
+
 std::set<StoreName> CatalogWorkload::list_described_stores() {
   const auto store_names = std::make_shared<absl::StatusOr<std::set<StoreName>>>();
   run_on_random_node([&](CatalogNode& node) {
@@ -342,7 +391,11 @@ void CatalogWorkload::check_final_state() {
   for (const Reference& reference : references) {
     load_table(reference, Freshness::kStrong, [&, reference](const Table& table) {
       ++loaded_count;
-      if (table) live_stores.insert(catalog::get_store_name(*table));
+      if (table) {
+        live_stores.insert(catalog::get_store_name(*table));
+        for (const uint64_t revision : history_.list_outdated_revisions(*table))
+          require_floor_above(catalog::get_store_name(*table), {table->table_id(), revision}, "table " + table->name());
+      }
       if (table && reference.keyspace_name.starts_with(kLimitedKeyspace) &&
           ++table_counts[reference.keyspace_name] > kLimitedTableCount) {
         throw Violation("P8: keyspace {} exceeds its quota of {} tables", reference.keyspace_name, kLimitedTableCount);
@@ -362,6 +415,8 @@ void CatalogWorkload::check_final_state() {
   for (const StoreName& store_name : history_.get_store_names())
     if (live_stores.contains(store_name) || simulator_.get_time() < 2 * max_staleness_)
       check_fences(store_name, !live_stores.contains(store_name));
+  check_role_floors();
+  simulator_.run_for(seconds(3));  // For the writes of require_floor_above.
   if (max_staleness_ == catalog::Options().max_staleness) return;
 
   // The fences of the dropped stores are removed too.
@@ -370,9 +425,12 @@ void CatalogWorkload::check_final_state() {
   simulator_.record_event("all fences removed");
 }
 
-void run_catalog_scenario(Simulator& simulator) {
+namespace {
+
+void run_workload(Simulator& simulator, bool has_roles) {
   Cluster cluster(simulator, draw_cluster_options(simulator));
   CatalogWorkload workload(cluster);
+  if (has_roles) workload.start_next_role_statement();
   FaultInjector fault_injector(cluster);
   cluster.start_nodes();
   check_convergence(cluster);
@@ -386,5 +444,10 @@ void run_catalog_scenario(Simulator& simulator) {
   workload.check_final_state();
   check_lifecycle_journals(cluster);
 }
+
+}  // namespace
+
+void run_catalog_scenario(Simulator& simulator) { run_workload(simulator, /*has_roles=*/false); }
+void run_role_scenario(Simulator& simulator) { run_workload(simulator, /*has_roles=*/true); }
 
 }  // namespace tidemark::simulation

@@ -7,6 +7,7 @@
 
 #include "simulation/catalog_history.h"
 #include "simulation/catalog_node.h"
+#include "simulation/role_history.h"
 
 namespace tidemark::simulation {
 
@@ -19,8 +20,12 @@ class CatalogWorkload {
 
   void set_running(bool is_running) { is_running_ = is_running; }
 
-  // On a healed, idle cluster: every operation is finished, acknowledged changes are visible, and each store that was
-  // ever seen either belongs to a live table or is fenced on every replica, until its fences are removed.
+  // Also creates, restricts and drops roles while running.
+  void start_next_role_statement();
+
+  // On a healed, idle cluster: every operation is finished, acknowledged changes are visible, decided ones are
+  // enforced, and each store that was ever seen either belongs to a live table or is fenced on every replica, until its
+  // fences are removed.
   void check_final_state();
 
  private:
@@ -50,6 +55,10 @@ class CatalogWorkload {
   void require_refused_write(CatalogNode& node, const StoreName& store_name, std::string_view revision_guards,
                              const std::string& description);
 
+  // Requires that the replicas refuse a write that was planned with `revision`.
+  void require_floor_above(const StoreName& store_name, const ObjectRevision& revision, const std::string& object_name);
+  void check_role_floors();
+
   [[nodiscard]] std::set<StoreName> list_described_stores();
   void check_fences(const StoreName& store_name, bool expects_fence);
 
@@ -59,6 +68,8 @@ class CatalogWorkload {
   const Duration max_staleness_ =
       simulator_.draw_chance(0.5) ? std::chrono::seconds(3) : catalog::Options().max_staleness;
   CatalogHistory history_;
+  RoleHistory role_history_;
+  std::set<std::string> role_names_;
   // By an acknowledged statement. True if that was a TRUNCATE, which returns only after its fence.
   std::map<StoreName, bool> dropped_stores_;
   std::map<NodeId, std::weak_ptr<CatalogNode>> catalog_nodes_;
@@ -71,5 +82,7 @@ class CatalogWorkload {
 
 // One seed's run of the catalog workload under random faults. Throws Violation.
 void run_catalog_scenario(Simulator& simulator);
+// The same with role statements.
+void run_role_scenario(Simulator& simulator);
 
 }  // namespace tidemark::simulation

@@ -33,7 +33,7 @@ const std::map<std::string, void (*)(Simulator&)> kScenarios{
     {"directory", run_directory_scenario},     {"schema_accident", run_schema_accident_scenario},
     {"outage", run_outage_scenario},           {"seal", run_seal_scenario},
     {"seal_damage", run_seal_damage_scenario}, {"eviction", run_eviction_scenario},
-    {"lost_votes", run_lost_votes_scenario}};
+    {"lost_votes", run_lost_votes_scenario},   {"roles", run_role_scenario}};
 
 constexpr const char* kCqlScenarioName = "cql";
 

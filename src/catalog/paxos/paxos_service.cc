@@ -1,6 +1,7 @@
 #include "catalog/paxos/paxos_service.h"
 
 #include "catalog/paxos/acceptor.h"
+#include "catalog/paxos/paxos_timeouts.h"
 #include "catalog/paxos/proposer.h"
 #include "catalog/paxos/quorum_call.h"
 #include "catalog/paxos/register_rows.h"
@@ -57,16 +58,22 @@ void PaxosService::cast_second_vote(PaxosRequest request, Callback<std::string> 
 
 void PaxosService::handle_propose(replication::LocalReplica& replica, const RegisterKey& key, ProposeRequest request,
                                   Callback<std::string> reply) {
+  if (request.priority() == UPDATE_PRIORITY_LOW && deferring_keys_.contains(key)) {
+    ProposeReply deferral;
+    deferral.set_result(ProposeReply::RESULT_DEFERRED);
+    return reply(deferral.SerializeAsString());
+  }
   const Instance instance{key, request.record().revision()};
   std::vector<Callback<std::string>>& replies = proposal_replies_[instance];
   replies.push_back(std::move(reply));
-  if (replies.size() > 1) return;
+  if (replies.size() > 1) return defer_competitors(key, request);
   replica.read_local(
       make_point_request(kDescriptorStore, key),
       [this, &replica, instance, request = std::move(request)](const absl::StatusOr<std::string>& rows) mutable {
         absl::StatusOr<RegisterRecord> record = decode_register_record(rows);
         if (!record.ok()) return finish_proposal(instance, {});
         if (record->revision() < instance.second) return start_proposal(replica, instance, std::move(request));
+        defer_competitors(instance.first, request);
         ProposeReply published;
         published.set_result(ProposeReply::RESULT_PUBLISHED);
         *published.mutable_record() = *std::move(record);
@@ -105,6 +112,12 @@ void PaxosService::start_proposal(replication::LocalReplica& replica, const Inst
                                          finish_proposal(instance, reply);
                                        });
                         });
+}
+
+void PaxosService::defer_competitors(const RegisterKey& key, const ProposeRequest& request) {
+  if (request.priority() != UPDATE_PRIORITY_HIGH) return;
+  client_.get_scheduler().schedule_task(kDeferralDuration,
+                                        [this, entry = deferring_keys_.insert(key)] { deferring_keys_.erase(entry); });
 }
 
 void PaxosService::finish_proposal(const Instance& instance, const ProposeReply& reply) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -36,6 +37,8 @@ class PaxosService : public replication::ShardService {
   void handle_propose(replication::LocalReplica& replica, const RegisterKey& key, ProposeRequest request,
                       Callback<std::string> reply);
   void start_proposal(replication::LocalReplica& replica, const Instance& instance, ProposeRequest request);
+  // Call when `request` has lost its revision to another proposal.
+  void defer_competitors(const RegisterKey& key, const ProposeRequest& request);
   void finish_proposal(const Instance& instance, const ProposeReply& reply);
 
   RegisterClient client_;
@@ -44,6 +47,7 @@ class PaxosService : public replication::ShardService {
   RecordCounter counter_;
   CountValidator validator_;
   std::map<Instance, std::vector<Callback<std::string>>> proposal_replies_;
+  std::multiset<RegisterKey> deferring_keys_;  // Their proposals of low priority are deferred.
 };
 
 }  // namespace tidemark::catalog

@@ -145,6 +145,11 @@ void RegisterClient::list_registers(const RegisterScan& scan, replication::ReadL
       });
 }
 
+void RegisterClient::clear_pending_steps(const RegisterKey& key, const RegisterRecord& record) const {
+  shard_client_->write_mutation(get_register_shard(key), {.mutation = make_completion_mutation(key, record)},
+                                [](const replication::WriteResult& /*result*/) {});
+}
+
 void RegisterClient::settle_revision(RegisterKey key, uint64_t revision, UpdateCallback on_done) const {
   auto rewrite_value = [revision](const RegisterRecord& current,
                                   const RegisterRecord& /*parent*/) -> std::optional<RegisterChange> {

@@ -24,6 +24,7 @@ struct RegisterChange {
   bool is_counted = false;
   // If set, the update fails with OutOfRange while the partition has this many other counted records.
   std::optional<uint32_t> max_counted_records;
+  std::optional<std::string> pending_steps;  // Absent: those of the previous revision.
 };
 
 // Returns the change, nullopt for none, or the error of the update. It may run several times, also on stale records,
@@ -55,6 +56,7 @@ struct RegisterUpdate {
   RegisterUpdater updater;
   FirstBallot first_ballot;  // Only for a change that stays valid whatever happens to the parent.
   RegionIndex region = 0;    // Whose replica proposes with first_ballot.
+  UpdatePriority priority = UPDATE_PRIORITY_NORMAL;
 };
 
 struct UpdateResult {
@@ -114,6 +116,10 @@ class RegisterClient {
   // Applies the updater atomically and at most once. Without contention it takes two round trips between the two
   // nearest replicas, plus one from the caller to the replica in region 0.
   void update_register(RegisterUpdate update, UpdateCallback on_done) const;
+
+  // Removes the pending steps from the published `record` in the background. This takes no agreement and no revision:
+  // an update that misses it inherits the steps, which only repeats them.
+  void clear_pending_steps(const RegisterKey& key, const RegisterRecord& record) const;
 
   // Decides `revision`, unless it is decided, by completing a proposal or by rewriting the unchanged value. Afterwards
   // no update that was proposed for it can still take effect. `revision - 1` must be published.

@@ -42,6 +42,12 @@ std::string make_publish_mutation(const RegisterKey& key, const RegisterRecord& 
                             Version{.clock_micros = record.revision()});
 }
 
+std::string make_completion_mutation(const RegisterKey& key, RegisterRecord record) {
+  record.clear_pending_steps();
+  return make_cell_mutation(kDescriptorStore, key, kRecordAttribute, record.SerializeAsString(),
+                            Version{.clock_micros = record.revision(), .logical_counter = 1});
+}
+
 std::string make_promise_mutation(const RegisterKey& key, const Ballot& ballot) {
   return make_cell_mutation(kAcceptorStore, key, kPromiseAttribute, {}, convert_to_version(ballot));
 }

@@ -32,6 +32,8 @@ struct AcceptorPage {
 };
 
 std::string make_publish_mutation(const RegisterKey& key, const RegisterRecord& record);
+// Replaces the published `record` by a copy without pending steps. Any later revision prevails over it.
+std::string make_completion_mutation(const RegisterKey& key, RegisterRecord record);
 std::string make_promise_mutation(const RegisterKey& key, const Ballot& ballot);
 std::string make_count_ballot_mutation(const RegisterKey& key, uint64_t count_ballot);
 std::string make_accept_mutation(const RegisterKey& key, const AcceptRequest& request);

@@ -135,8 +135,10 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
     record.set_revision(record_.revision() + 1);
     record.set_value(change.value);
     record.set_is_counted(change.is_counted);
+    if (change.pending_steps) record.set_pending_steps(*change.pending_steps);
     record.add_update_ids(update_id);
     if (record.update_ids_size() > kMaxUpdateIdCount) record.mutable_update_ids()->erase(record.update_ids().begin());
+    request.set_priority(update_.priority);
     if (update_id == 0) return request;
     request.set_parent_name(update_.parent_name);
     request.set_parent_revision(is_parent_validated(record.revision()) ? std::numeric_limits<uint64_t>::max()
@@ -187,6 +189,8 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
           exceeded_parent_revision_ = proposed_parent_revision_;
         }
         return resume_update();
+      case ProposeReply::RESULT_DEFERRED:
+        return resume_after(kDeferredRetryDelay);
       default:
         return uses_first_ballot_ ? resume_update() : retry_proposal();
     }
@@ -207,8 +211,11 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
     ++failure_count_;
     Scheduler& scheduler = client_.get_scheduler();
     const bool has_tried_all = failure_count_ % kReplicaCount == 0;
-    const Duration delay = has_tried_all ? choose_backoff(scheduler, failure_count_) : Duration::zero();
-    scheduler.schedule_task(delay, [self = shared_from_this()] {
+    resume_after(has_tried_all ? choose_backoff(scheduler, failure_count_) : Duration::zero());
+  }
+
+  void resume_after(Duration delay) {
+    client_.get_scheduler().schedule_task(delay, [self = shared_from_this()] {
       // The nearest replica may have a later revision than the one that is being proposed.
       self->read_records(ReadLevel::kLocal, [self](const absl::Status& /*status*/) { self->resume_update(); });
     });

@@ -86,7 +86,8 @@ void UpdateResumer::check_register(const RegisterKey& key, const RegisterRecord&
   if (is_published && !operations_.is_unfinished(key, record)) {
     accepted_revisions_.erase(key);
   } else if (accepted_revision != earlier_revision) {
-    schedule_check(key);  // Another node is making progress.
+    // Another node is making progress, but perhaps with other statements.
+    operations_.finish_overdue_steps(key, record, earlier_revision, [this, key] { schedule_check(key); });
   } else if (is_published) {
     operations_.finish_operation(key, record, [this, key] { schedule_check(key); });
   } else {

@@ -16,6 +16,10 @@ struct ResumableOperations {
   std::function<bool(const RegisterKey& key, const RegisterRecord& record)> is_unfinished;
   // Tries once to finish the operation. Must tolerate concurrent attempts by other nodes.
   std::function<void(const RegisterKey& key, const RegisterRecord& record, Task on_done)> finish_operation;
+  // Tries once to run the pending steps of `record`, if any is of `max_revision` or earlier and must not wait for the
+  // register to stay unchanged.
+  std::function<void(const RegisterKey& key, const RegisterRecord& record, uint64_t max_revision, Task on_done)>
+      finish_overdue_steps;
 };
 
 // Finishes what a failed node left behind: an accepted record that was never published, which could otherwise take

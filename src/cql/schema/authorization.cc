@@ -27,7 +27,9 @@ Coroutine<absl::StatusOr<KeyspacePointer>> check_keyspace(catalog::Catalog& cata
   if (keyspace_name.empty()) co_return KeyspacePointer();
   absl::StatusOr<KeyspacePointer> keyspace = co_await await_callback<absl::StatusOr<KeyspacePointer>>(
       [&](auto on_done) { catalog.load_keyspace(keyspace_name, freshness, std::move(on_done)); });
-  if (keyspace.ok() && !has_permission(role, (*keyspace)->descriptor.keyspace_id(), permissions))
+  if (!keyspace.ok() && !absl::IsNotFound(keyspace.status())) co_return keyspace;
+  // A grant ends with its keyspace, so only one on ALL KEYSPACES covers a missing keyspace.
+  if (!has_permission(role, keyspace.ok() ? (*keyspace)->descriptor.keyspace_id() : 0, permissions))
     co_return make_permission_error(role, keyspace_name, permissions);
   co_return keyspace;
 }

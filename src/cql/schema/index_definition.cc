@@ -100,6 +100,15 @@ absl::StatusOr<catalog::IndexDescriptor> build_index(const CreateIndex& statemen
   return index;
 }
 
+absl::Status check_column_indexes(const catalog::TableDescriptor& table, const std::string& column_name,
+                                  const Type& type) {
+  for (const catalog::IndexDescriptor& index : table.indexes()) {
+    if (index.attribute_name() == column_name)
+      TIDEMARK_RETURN_IF_ERROR(check_target(index.target(), type, column_name));
+  }
+  return absl::OkStatus();
+}
+
 TextMap list_index_options(const catalog::IndexDescriptor& index) {
   TextMap options(index.options().begin(), index.options().end());
   options["target"] = format_target(index);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
+#include "catalog/paxos/paxos_timeouts.h"
 #include "cql/error.h"
 #include "cql/protocol/response.h"
 #include "cql/schema/authorization.h"
@@ -68,10 +69,12 @@ Coroutine<absl::StatusOr<bool>> create_index(OperationPointer operation, const C
     operation->catalog.create_index({keyspace.name(), keyspace.keyspace_id(), table.name()}, table.table_id(), index,
                                     statement.conditional, std::move(on_done), operation->catalog_statement);
   });
-  // The name has become free since the listing.
-  if (listing.name_owner && absl::IsNotFound(is_created.status()))
-    co_return co_await create_index(operation, statement, keyspace);
-  co_return is_created;
+  // The name has been taken or freed since the listing.
+  if (!absl::IsAborted(is_created.status()) && !(listing.name_owner && absl::IsNotFound(is_created.status())))
+    co_return is_created;
+  if (operation->catalog_statement->get_age() > catalog::kUpdateTimeout)
+    co_return absl::DeadlineExceededError(std::string(is_created.status().message()));
+  co_return co_await create_index(operation, statement, keyspace);
 }
 
 SchemaEvent make_table_event(const QualifiedName& table) {
@@ -86,7 +89,9 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const Creat
   const auto apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
     start_coroutine(create_index(operation, statement, keyspace), std::move(on_done));
   };
-  const SchemaChange change{.event = make_table_event(statement.table), .apply_change = apply_change};
+  const SchemaChange change{.event = make_table_event(statement.table),
+                            .freshness = catalog::Freshness::kCached,
+                            .apply_change = apply_change};
   co_return co_await run_change(operation, change);
 }
 
@@ -107,7 +112,7 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const DropI
   });
   if (absl::IsNotFound(table_names.status())) co_return result;
   TIDEMARK_CO_RETURN_IF_ERROR(table_names.status());
-  // Concurrent statements can give one name to indexes of several tables.
+  // Concurrent statements of release 0.6 could give one name to indexes of several tables.
   for (const std::string& table_name : *table_names) {
     const QualifiedName table{index.keyspace, table_name};
     const auto apply_change = [&](const KeyspaceDescriptor& current_keyspace, ChangeCallback on_done) {

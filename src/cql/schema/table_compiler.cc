@@ -4,6 +4,7 @@
 
 #include "cql/query/table_schema.h"
 #include "cql/query/type_resolver.h"
+#include "cql/schema/index_definition.h"
 
 namespace tidemark::cql {
 
@@ -25,9 +26,10 @@ absl::Status validate_types(const catalog::KeyspaceDescriptor& keyspace, const c
   for (const auto& [table, attribute] : uses.attributes) {
     const bool is_key = attribute->kind() == catalog::ATTRIBUTE_KIND_PARTITION_KEY ||
                         attribute->kind() == catalog::ATTRIBUTE_KIND_CLUSTERING;
-    if (!checked_types.emplace(attribute->cql_type(), is_key).second) continue;
+    if (!checked_types.emplace(attribute->cql_type(), is_key).second && table->indexes().empty()) continue;
     const absl::StatusOr<TypePtr> type = resolver.resolve_column_type(attribute->cql_type());
-    const absl::Status status = type.ok() && is_key ? check_key_type(**type, attribute->name()) : type.status();
+    absl::Status status = type.ok() && is_key ? check_key_type(**type, attribute->name()) : type.status();
+    if (status.ok()) status = check_column_indexes(*table, attribute->name(), **type);
     if (!status.ok()) return name_user(status, fmt::format("column {} of table {}", attribute->name(), table->name()));
   }
   return absl::OkStatus();

@@ -79,7 +79,7 @@ class FakeCluster::Node final : public Scheduler,
     host_ = CatalogHost::create_host(
         {static_cast<NodeId>(index_ + 1), static_cast<RegionIndex>(index_ % kReplicaCount), ShardId{}, *this, *this,
          *this, cluster_.format_gate_, cluster_.compile_table_ ? cluster_.compile_table_ : copy_descriptor,
-         validate_types, cluster_.options_, [this] { return cluster_.read_clock_(); },
+         cluster_.type_validator_, cluster_.options_, [this] { return cluster_.read_clock_(); },
          [this] { return index_ == 2 ? cluster_.faults_.pending_table_ids : std::vector<uint64_t>(); }},
         create_node_cache(cluster_.options_));
     if (index_ >= kReplicaCount) return;
@@ -194,8 +194,13 @@ class FakeCluster::Node final : public Scheduler,
   std::unique_ptr<CatalogHost> host_;
 };
 
-FakeCluster::FakeCluster(uint64_t seed, Options options, TableCompiler compile_table, format::FormatVersion format)
-    : options_(options), compile_table_(std::move(compile_table)), format_gate_(format), simulator_(seed) {
+FakeCluster::FakeCluster(uint64_t seed, Options options, TableCompiler compile_table, format::FormatVersion format,
+                         TypeValidator type_validator)
+    : options_(options),
+      compile_table_(std::move(compile_table)),
+      type_validator_(type_validator ? std::move(type_validator) : validate_types),
+      format_gate_(format),
+      simulator_(seed) {
   for (auto& store : replica_stores_) store = std::make_unique<storage::MemoryStore>(*this);
   for (size_t index = 0; index < kNodeCount; ++index) start_node(index);
 }

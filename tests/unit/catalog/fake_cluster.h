@@ -34,7 +34,8 @@ class FakeCluster final : public Scheduler {
 
   // Without `compile_table`, a cached table's compiled_schema is its TableDescriptor.
   explicit FakeCluster(uint64_t seed = 1, Options options = {}, TableCompiler compile_table = nullptr,
-                       format::FormatVersion format = format::kOldestActiveFormat);
+                       format::FormatVersion format = format::kOldestActiveFormat,
+                       TypeValidator type_validator = nullptr);
   FakeCluster(const FakeCluster&) = delete;
   FakeCluster& operator=(const FakeCluster&) = delete;
   ~FakeCluster() override;
@@ -97,6 +98,7 @@ class FakeCluster final : public Scheduler {
 
   Options options_;
   TableCompiler compile_table_;
+  TypeValidator type_validator_;
   format::FormatGate format_gate_;
   Faults faults_;
   std::function<std::optional<ClockMicros>()> read_clock_ = [] { return std::nullopt; };

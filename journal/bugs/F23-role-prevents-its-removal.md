@@ -1,0 +1,25 @@
+# F23: A role can prevent its own removal
+
+- **State:** fixed
+- **Found by:** a tester (a model)
+- **Test:** `SchemaRaceTest.RoleCannotPreventItsRestriction` in `tests/unit/cql/schema_race_test.cc`
+
+## Symptom
+
+While four connections of a tenant repeat a `GRANT` or a change of password, a remote superuser's `DROP ROLE`, `REVOKE` and `LOGIN = false`
+fail at every attempt (P8.4).
+
+## Cause
+
+The first proposal for a revision wins, so the remote coordinator always lost. And each of the tenant's statements recorded a start that then
+made the superuser's count as delayed.
+
+## Fix
+
+Once a superuser's proposal has lost, the proposer defers those of other roles for 1 s. Their `GRANT` and `ALTER` refuse a superuser's
+statement only if they started over 1.5 s after it ([design](../role-authority.md)).
+
+## Cost
+
+A superuser's `REVOKE`, `ALTER ROLE` or `DROP ROLE` can override a non-superuser's `GRANT` or change of password that started up to 1.5 s later,
+instead of 200 ms. Among superusers, and among other roles, it stays 200 ms.
