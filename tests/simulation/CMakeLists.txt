@@ -30,6 +30,8 @@ add_test(NAME simulation_membership_seeds COMMAND simulate --scenario membership
 add_test(NAME simulation_cql_seeds COMMAND simulate --scenario cql --first-seed 1 --seed-count 130)
 add_test(NAME simulation_cql_order_seeds
          COMMAND simulate --scenario cql --with conditions,lists,list_edits,batches,pipelining --first-seed 1001 --seed-count 70)
+add_test(NAME simulation_cql_timestamp_seeds
+         COMMAND simulate --scenario cql --with equal_timestamps,mixed_timestamps,pipelining,batches,alter --first-seed 3001 --seed-count 120)
 add_test(NAME simulation_cql_catalog_seeds
          COMMAND simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2001 --seed-count 80)
 add_test(NAME simulation_serial_seeds COMMAND simulate --scenario serial --first-seed 1 --seed-count 300)

@@ -88,6 +88,10 @@ class StampedClient:
         parameters = struct.pack(">HBq", consistency, DEFAULT_TIMESTAMP_FLAG, timestamp_micros or get_wall_micros())
         return self.make_frame(Opcode.QUERY, encode_long_string(text) + parameters)
 
+    def make_unstamped_frame(self, text: str) -> tuple[bytes, Future[Any]]:
+        """As make_frame, for an unpaged query without a timestamp."""
+        return self.make_frame(Opcode.QUERY, encode_long_string(text) + struct.pack(">HB", ConsistencyLevel.QUORUM, 0))
+
     def send_bytes(self, data: bytes) -> None:
         with self._send_lock:
             self._socket.sendall(data)

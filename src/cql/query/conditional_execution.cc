@@ -226,6 +226,10 @@ class ConditionalExecution final : public Execution {
       // The writes for which an edit waits may change its lists.
       if (has_waited && !list_rows_.empty()) co_return co_await read_lists();
     }
+    // The proposer orders the writes of one round by their start versions.
+    const uint64_t partition_hash = hash_table_partition(attempt_->schema.store_name, attempt_->partition_key);
+    if (!work_.try_order_write(start_version_, {&partition_hash, 1}))
+      co_return make_write_timeout_error(Consistency::kSerial, "CAS", std::string(kInvertedWriteMessage));
     work_.mark_write_submitted(list_rows_.empty() ? ListAccess::Kind::kSubmittedWrite
                                                   : ListAccess::Kind::kSubmittedEdit);
     serial::SerialRequest request{read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation),

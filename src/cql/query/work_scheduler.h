@@ -17,6 +17,15 @@ namespace tidemark::cql {
 
 struct TableSchema;
 
+// For WorkScheduler::try_order_write.
+inline uint64_t hash_table_partition(const StoreName& store_name, std::string_view partition_key) {
+  return std::hash<std::string_view>()(partition_key) ^ store_name.table_id;
+}
+inline constexpr std::string_view kInvertedWriteMessage =
+    "The write was not executed: it would be ordered against the order of sending with another write to its partition "
+    "on this connection, which has the same timestamp, or only one of the two has a timestamp. Execute it again, and "
+    "use strictly increasing timestamps in all requests";
+
 // Decides when and where the work of one request runs, so that a costly request cannot occupy its event loop. Called
 // on that loop. A cost unit is about the work of one small write.
 class WorkScheduler {

@@ -471,12 +471,8 @@ class WriteExecution final : public Execution {
     const absl::Span<PartitionWrite> partitions = get_partitions();
     absl::InlinedVector<uint64_t, 1> hashes;
     for (const PartitionWrite& partition : partitions)
-      hashes.push_back(std::hash<std::string>()(partition.key) ^ partition.store_name.table_id);
-    if (!work_.try_order_write(assigned_.version, hashes)) {
-      return make_timeout_error(
-          "The write was not executed: it has the timestamp of another write to its partition on this connection, and "
-          "a delete wins whichever was sent first. Execute it again, and use strictly increasing timestamps");
-    }
+      hashes.push_back(hash_table_partition(partition.store_name, partition.key));
+    if (!work_.try_order_write(assigned_.version, hashes)) return make_timeout_error(std::string(kInvertedWriteMessage));
     is_single_partition_ = partitions.size() <= 1;
     has_intents_ = needs_intents();
     if (!is_single_partition_) work_.charge_cost(static_cast<int64_t>(partitions.size()));

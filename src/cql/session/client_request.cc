@@ -230,6 +230,7 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   }
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
+  if (!status.ok() && get_error_code(status) == ErrorCode::kWriteTimeout) stamp.retain_write();
   RequestSequencer::Result result;
   if (statement != nullptr && statement->schema_statement != nullptr) {
     const auto* use = std::get_if<UseKeyspace>(statement->schema_statement.get());

@@ -8,6 +8,10 @@ namespace {
 
 using clock::TimestampVerdict;
 
+// The partitions that each OrderedWrites remembers, besides one for each unanswered request.
+constexpr size_t kMinTiedWriteCount = 256;
+constexpr size_t kMinMixedWriteCount = 32;
+
 absl::Status make_timestamp_error(TimestampVerdict verdict, int64_t timestamp_micros, Duration age, bool is_write) {
   const std::string difference = fmt::format(
       "The request was not executed: its timestamp {} is {:.3f} s {} the cluster's clock", timestamp_micros,
@@ -43,6 +47,8 @@ RequestStamp::RequestStamp(RequestStamper& stamper, std::optional<int64_t> times
 
 RequestStamp::~RequestStamp() {
   if (waiting_position_) stamper_.waiting_stamps_.erase(*waiting_position_);
+  if (timestamp_micros_) stamper_.release_group(group_);
+  --stamper_.stamp_count_;
 }
 
 std::optional<clock::AssignedVersion> RequestStamp::get_version() {
@@ -61,8 +67,30 @@ absl::StatusOr<Duration> RequestStamp::check_timestamp(bool is_write) {
 }
 
 bool RequestStamp::try_order_write(const Version& version, std::span<const uint64_t> partition_hashes) {
-  const std::shared_ptr<TieTracker> ties = std::move(ties_);
-  return ties == nullptr || ties->try_add_write(request_index_, version, partition_hashes);
+  const OrderedWrites::Position position{request_index_, version};
+  const auto has_inversion = [&](const OrderedWrites& writes) {
+    return writes.has_inversion(position, partition_hashes);
+  };
+  const auto add_write = [&](OrderedWrites& writes, size_t min_count) {
+    writes.add_write(position, partition_hashes, min_count + stamper_.stamp_count_);
+  };
+  if (!timestamp_micros_) {
+    if (has_inversion(stamper_.preceding_writes_)) return false;
+    add_write(stamper_.unstamped_writes_, kMinMixedWriteCount);
+    return true;
+  }
+  if (has_inversion(group_->second.writes) || (precedes_unstamped_request_ && has_inversion(stamper_.unstamped_writes_)))
+    return false;
+  add_write(group_->second.writes, kMinTiedWriteCount);
+  if (precedes_unstamped_request_) add_write(stamper_.preceding_writes_, kMinMixedWriteCount);
+  has_ordered_write_ = true;
+  return true;
+}
+
+void RequestStamp::retain_write() {
+  if (!std::exchange(has_ordered_write_, false)) return;
+  ++group_->second.reference_count;
+  stamper_.retained_groups_.emplace(start_.time, group_);
 }
 
 Duration RequestStamp::get_age() const {
@@ -80,18 +108,20 @@ void RequestStamper::add_request(RequestStamp& stamp) {
   date_request(stamp);
   if (const std::optional<int64_t>& timestamp_micros = stamp.timestamp_micros_) {
     min_age_ = std::min(min_age_, std::max(stamp.get_arrival_age(), Duration::zero()));
-    if (std::exchange(tied_timestamp_micros_, *timestamp_micros) != *timestamp_micros || ties_ == nullptr) {
-      if (ties_.use_count() == 1) {
-        *ties_ = {};
-      } else {
-        ties_ = std::make_shared<TieTracker>();
-      }
-    }
-    stamp.ties_ = ties_;
-    stamp.request_index_ = ++request_count_;
+    stamp.group_ = groups_.try_emplace(groups_.end(), *timestamp_micros);
+    ++stamp.group_->second.reference_count;
   }
+  stamp.request_index_ = ++request_count_;
+  ++stamp_count_;
+  // Any further write with such a timestamp is too old.
+  while (!retained_groups_.empty() && stamp.start_.arrival_time - retained_groups_.begin()->first > clock::kMaxWriteAge)
+    release_group(retained_groups_.extract(retained_groups_.begin()).mapped());
   if (is_next && assign_version(stamp)) return;
   stamp.waiting_position_ = waiting_stamps_.insert(waiting_stamps_.end(), &stamp);
+}
+
+void RequestStamper::release_group(TimestampGroups::iterator group) {
+  if (--group->second.reference_count == 0) groups_.erase(group);
 }
 
 void RequestStamper::date_request(RequestStamp& stamp) {
@@ -118,7 +148,7 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   // The counter orders equal timestamps. A higher clock reading could overtake the client's next timestamp.
   const ClockMicros min_micros = timestamp_micros ? last_version_micros_ : max_version_micros_ + 1;
   stamp.start_.connection = this;
-  stamp.start_.follows_timely_tie = timestamp_micros == last_timely_timestamp_micros_;
+  stamp.start_.follows_timely_tie = timestamp_micros && (*timestamp_micros == last_timely_timestamp_micros_ || stamp.group_->second.has_timely_request);
   stamp.start_.is_retry =
       !is_first_attempt && std::chrono::microseconds(last_timestamp_micros_ - *timestamp_micros) > clock::kMaxTimelyAge;
   stamp.version_ = database_.assign_version(stamp.start_, is_first_attempt ? min_micros : 0);
@@ -126,8 +156,16 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   if (!stamp.version_->is_dated) return true;
   const ClockMicros version_micros = stamp.version_->version.clock_micros;
   max_version_micros_ = std::max(max_version_micros_, version_micros);
-  if (timestamp_micros && stamp.version_->is_certain()) last_timely_timestamp_micros_ = *timestamp_micros;
-  if (timestamp_micros && is_first_attempt) {
+  if (!timestamp_micros) {
+    max_unstamped_micros_ = version_micros;
+    return true;
+  }
+  stamp.precedes_unstamped_request_ = !stamp.start_.is_retry && version_micros <= max_unstamped_micros_;
+  if (stamp.version_->is_certain()) {
+    last_timely_timestamp_micros_ = *timestamp_micros;
+    stamp.group_->second.has_timely_request = true;
+  }
+  if (is_first_attempt) {
     last_timestamp_micros_ = *timestamp_micros;
     last_version_micros_ = version_micros;
     last_start_time_ = stamp.start_.time;

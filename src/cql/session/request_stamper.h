@@ -4,16 +4,25 @@
 
 #include <functional>
 #include <list>
-#include <memory>
+#include <map>
 #include <optional>
 
 #include "clock/request_start.h"
 #include "coordination/database.h"
-#include "cql/session/tie_tracker.h"
+#include "cql/session/ordered_writes.h"
 
 namespace tidemark::cql {
 
 class RequestStamper;
+
+// The requests of one connection that have the same timestamp. It exists while any of them is unanswered or may still
+// take effect. A request that arrives after that is late, so its conflict search orders it.
+struct TimestampGroup {
+  size_t reference_count = 0;
+  bool has_timely_request = false;
+  OrderedWrites writes;
+};
+using TimestampGroups = std::map<int64_t, TimestampGroup>;
 
 // The position of one request in the order of writes. It is fixed on construction, which precedes parsing, queueing and
 // any read.
@@ -33,9 +42,11 @@ class RequestStamp {
   // ahead. The error is a WriteTimeout only if `is_write`.
   absl::StatusOr<Duration> check_timestamp(bool is_write);
 
-  // Call before a write with `version` changes the partitions. Returns false if it would be ordered against the order
-  // of sending with a write that has the same timestamp. Only the first call is checked.
+  // Call each time before a write with `version` is sent to the partitions. Returns false if that version and the one
+  // of another write of the connection contradict the order of sending, although their timestamps do not decrease.
   bool try_order_write(const Version& version, std::span<const uint64_t> partition_hashes);
+  // Call if the request is answered while its write may still take effect.
+  void retain_write();
 
   [[nodiscard]] bool has_timestamp() const { return timestamp_micros_.has_value(); }
   // The time since the client stamped the request, plus the lag of its clock. Not negative.
@@ -53,7 +64,10 @@ class RequestStamp {
   clock::RequestStart start_;
   clock::TimestampVerdict verdict_ = clock::TimestampVerdict::kUndecided;  // Final once the stamp does not wait.
   uint64_t request_index_ = 0;
-  std::shared_ptr<TieTracker> ties_;  // Null without a timestamp, and after try_order_write.
+  TimestampGroups::iterator group_;  // Requires a timestamp.
+  // It is a first attempt, and was stamped before the arrival of an earlier request that has no timestamp.
+  bool precedes_unstamped_request_ = false;
+  bool has_ordered_write_ = false;
   std::optional<clock::AssignedVersion> version_;
   std::optional<std::list<RequestStamp*>::iterator> waiting_position_;
 };
@@ -82,13 +96,19 @@ class RequestStamper {
   // Both return false if a request must wait for the version clock.
   bool assign_version(RequestStamp& stamp);
   bool assign_waiting_versions();
+  void release_group(TimestampGroups::iterator group);
 
   coordination::Database& database_;
   const std::function<ClockMicros()> read_wall_clock_;
   Duration min_age_ = Duration::max();  // Of the requests with a timestamp, at their arrival.
   uint64_t request_count_ = 0;
-  int64_t tied_timestamp_micros_ = 0;  // The latest timestamp, and its requests.
-  std::shared_ptr<TieTracker> ties_;
+  size_t stamp_count_ = 0;  // Of those that exist.
+  // Versions follow the order of sending, except within one of these groups, or between the two sets of writes below.
+  TimestampGroups groups_;
+  std::multimap<MonotonicTime, TimestampGroups::iterator> retained_groups_;  // By the start of a retained write.
+  OrderedWrites unstamped_writes_;
+  OrderedWrites preceding_writes_;  // Those with RequestStamp::precedes_unstamped_request_.
+  ClockMicros max_unstamped_micros_ = 0;
   int64_t last_timestamp_micros_ = 0;  // These three are of the last first attempt with an accepted timestamp.
   ClockMicros last_version_micros_ = 0;
   MonotonicTime last_start_time_;

@@ -37,6 +37,8 @@ struct Call {
   bool is_idempotent = false;
   bool is_prepared = false;
   bool is_pinned = false;  // All attempts use one connection.
+  // Only kIncreasing needs no feature. A call without a timestamp has one attempt.
+  enum class Stamping : uint8_t { kIncreasing, kWallClock, kOmitted } stamping = Stamping::kIncreasing;
 
   size_t client_index = 0;
   Duration clock_error{};  // The timestamp minus start_time.

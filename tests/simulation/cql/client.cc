@@ -63,10 +63,11 @@ void Client::start_call(Call& call, const std::shared_ptr<Connection>& connectio
   if (const std::optional<int64_t>& timestamp_micros = call.request.timestamp_micros) {
     call.clock_error =
         std::chrono::microseconds(*timestamp_micros - static_cast<int64_t>(simulator_.read_wall_clock({})));
-  } else if (options.sends_timestamps) {
+  } else if (options.sends_timestamps && call.stamping != Call::Stamping::kOmitted) {
     call.clock_error = options.clock_error;
     const auto wall_micros = static_cast<int64_t>(simulator_.read_wall_clock(options.clock_error));
-    call.request.timestamp_micros = last_timestamp_micros_ = std::max(wall_micros, last_timestamp_micros_ + 1);
+    last_timestamp_micros_ = std::max(wall_micros, last_timestamp_micros_ + 1);
+    call.request.timestamp_micros = call.stamping == Call::Stamping::kWallClock ? wall_micros : last_timestamp_micros_;
   }
   const auto running = std::make_shared<RunningCall>(RunningCall{call, std::move(on_done), 1});
   send_attempt(running, connection);
@@ -103,6 +104,7 @@ void Client::send_attempt(const CallPointer& running, const std::shared_ptr<Conn
 bool Client::try_next_node(const CallPointer& running) {
   const Call& call = running->call;
   if (call.end_time != kNever || call.is_pinned || running->attempt_count >= options.max_attempt_count) return false;
+  if (call.stamping == Call::Stamping::kOmitted) return false;
   const auto connection = find_connection(static_cast<NodeId>(to_underlying(call.attempts.back().node_id) + 1));
   if (connection == nullptr) return false;
   ++running->attempt_count;

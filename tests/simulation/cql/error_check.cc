@@ -45,7 +45,19 @@ bool needs_agreement(const Record& record, const Record::Part& part) {
   return part.operation.read_fields != 0 || record.call.request.consistency == Consistency::kSerial;
 }
 
-// Plain reads never contend. Blind writes do only if they are late.
+// Whether the version of `earlier` can exceed that of `later`, which followed it on its connection.
+bool may_outrank(const Call& earlier, const Call& later) {
+  const std::optional<int64_t>& earlier_micros = earlier.request.timestamp_micros;
+  const std::optional<int64_t>& later_micros = later.request.timestamp_micros;
+  return later_micros && (!earlier_micros || earlier_micros == later_micros) &&
+         std::ranges::any_of(earlier.attempts, [&later](const Attempt& attempt) {
+           return std::ranges::any_of(later.attempts, [&attempt](const Attempt& other) {
+             return attempt.connection == other.connection && attempt.message_index < other.message_index;
+           });
+         });
+}
+
+// Plain reads never contend. Blind writes do only if they are late, or if their versions contradict their order.
 bool are_parts_contending(const Record& record, const Record::Part& part, const Record& other,
                           const Record::Part& other_part, const Promises& promises) {
   if (other_part.operation.edits.empty() && !needs_agreement(other, other_part)) return false;
@@ -53,6 +65,8 @@ bool are_parts_contending(const Record& record, const Record::Part& part, const 
   // The agreements of one shard queue for each other, which takes too long with distant regions.
   if (promises.has_distant_region && needs_agreement(record, part) && needs_agreement(other, other_part)) return true;
   if (part.partition != other_part.partition) return false;
+  if (!part.operation.edits.empty() && (may_outrank(record.call, other.call) || may_outrank(other.call, record.call)))
+    return true;
   const bool may_be_late = promises.has_distant_region || record.call.attempts.size() > 1;
   return needs_agreement(record, part) ||
          (!part.operation.edits.empty() && (may_be_late || needs_agreement(other, other_part)));

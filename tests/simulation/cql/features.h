@@ -27,7 +27,9 @@ enum class Feature : uint8_t {
   kEqualCalls,  // A call has the statement and the timestamp of an earlier one, as after a step of its clock.
   kClockErrors,
   kNoTimestamps,
-  kCounters,  // In the second keyspace.
+  kEqualTimestamps,  // Only on request. The pipelined writes of a client have one timestamp, and its reads another.
+  kMixedTimestamps,  // Only on request. A client omits the timestamps of some calls.
+  kCounters,         // In the second keyspace.
   kExplicitTimestamps,
   kFaults,
   kDiskLoss,  // With moves of replicas. Needs kFaults.
@@ -54,6 +56,8 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"equal_calls", Feature::kEqualCalls},
                                                             {"clock_errors", Feature::kClockErrors},
                                                             {"no_timestamps", Feature::kNoTimestamps},
+                                                            {"equal_timestamps", Feature::kEqualTimestamps},
+                                                            {"mixed_timestamps", Feature::kMixedTimestamps},
                                                             {"counters", Feature::kCounters},
                                                             {"explicit_timestamps", Feature::kExplicitTimestamps},
                                                             {"faults", Feature::kFaults},

@@ -46,7 +46,7 @@ bool do_writes_commute(const Operation& first, const Operation& second) {
 bool must_lose_to(const Operation& first, const Operation& second, Duration first_epoch_time) {
   const Call& earlier = *first.call;
   const Call& later = *second.call;
-  if (do_writes_commute(first, second)) return false;
+  if (!earlier.request.timestamp_micros || do_writes_commute(first, second)) return false;
   // These are ordered by the cluster's clock. A list edit reads once its version has passed.
   if (first.read_fields != 0 || second.kind != kPlainWrite || !later.request.timestamp_micros) {
     return is_stamped_before(earlier, later,

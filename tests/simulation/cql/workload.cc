@@ -60,8 +60,15 @@ void Workload::start_call(Client& client, const std::shared_ptr<Connection>& con
     if (operation.kind == kRead || operation.kind == kConditionalWrite)
       record.requirements.push_back({&table->keyspace.may_select, cql::ErrorCode::kUnauthorized});
   }
+  if (!record.parts.empty() && record.parts.front().operation.kind == kPlainWrite &&
+      draw_feature(Feature::kEqualTimestamps, 0.9)) {
+    call.stamping = Call::Stamping::kWallClock;
+  }
+  if (!call.request.timestamp_micros && draw_feature(Feature::kMixedTimestamps, 0.3))
+    call.stamping = Call::Stamping::kOmitted;
   if (std::ranges::any_of(record.parts, &Operation::has_increment, &Record::Part::operation)) {
-    call.is_idempotent = client.options.sends_timestamps && draw_feature(Feature::kRetries, 0.7);
+    call.is_idempotent = client.options.sends_timestamps && call.stamping != Call::Stamping::kOmitted &&
+                         draw_feature(Feature::kRetries, 0.7);
     call.request.request_id = call.is_idempotent ? std::to_string(++last_value) : "";
   }
   const bool is_data_call = !record.parts.empty() && record.parts.front().partition != nullptr;

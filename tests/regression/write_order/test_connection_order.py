@@ -1,0 +1,83 @@
+"""Of two writes to one partition on one connection, the later wins, or one of them is refused (P9)."""
+
+import itertools
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future
+from typing import Any
+
+import pytest
+
+from support.cluster import LocalCluster, open_cluster
+from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
+from support.promises import check_promise
+from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
+
+Request = tuple[bytes, Future[Any]]
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with open_cluster(tmp_path_factory.mktemp("connection_order") / "cluster") as cluster:
+        start_item_cluster(cluster)
+        yield cluster
+
+
+def send_pipeline(client: StampedClient, *requests: Request) -> list[Any]:
+    client.send_bytes(b"".join(frame for frame, _ in requests))
+    return [get_outcome(future) for _, future in requests]
+
+
+def check_pair(cluster: LocalCluster, key: int, outcomes: list[Any], expected_rows: list[Any]) -> None:
+    """`expected_rows` are those after the second write."""
+    if outcomes == [ACKNOWLEDGED] * 2:
+        check_promise(run_statement(cluster, 0, make_select(key)), expected_rows, f"P9: row {key}")
+
+
+@pytest.mark.parametrize("is_read", [True, False])
+def test_other_timestamp_between_tied_writes(shared_cluster: LocalCluster, is_read: bool) -> None:
+    """F3."""
+    with StampedClient(shared_cluster.nodes[0]) as client:
+        for key in range(100 * is_read, 100 * is_read + 10):
+            timestamp_micros = get_wall_micros()
+            other_text = make_select(-1) if is_read else make_insert(-1, "other")
+            delete_outcome, _, insert_outcome = send_pipeline(
+                client,
+                client.stamp_statement(make_delete(key), timestamp_micros=timestamp_micros),
+                client.stamp_statement(other_text, timestamp_micros=timestamp_micros + 1),
+                client.stamp_statement(make_insert(key, "last"), timestamp_micros=timestamp_micros),
+            )
+            check_pair(shared_cluster, key, [delete_outcome, insert_outcome], [("last",)])
+
+
+def test_stamped_delete_after_unstamped_insert(shared_cluster: LocalCluster) -> None:
+    """F4."""
+    with StampedClient(shared_cluster.nodes[0]) as client:
+        for key in range(200, 210):
+            insert = client.make_unstamped_frame(make_insert(key, "deleted"))
+            check_pair(shared_cluster, key, send_pipeline(client, insert, client.stamp_statement(make_delete(key))), [])
+
+
+def test_mixed_writes_of_different_partitions_succeed(shared_cluster: LocalCluster) -> None:
+    with StampedClient(shared_cluster.nodes[0]) as client:
+        stampers = itertools.cycle([client.make_unstamped_frame, client.stamp_statement])
+        outcomes = send_pipeline(client, *(next(stampers)(make_insert(key, "new")) for key in range(1000, 1400)))
+    check_promise([error for error in outcomes if "order of sending" in str(error)], [], "the refusals")
+
+
+def test_unstamped_insert_in_paused_node_loses_to_later_delete(shared_cluster: LocalCluster) -> None:
+    """F9. The kernel dates the INSERT by the arrival of the SELECT that follows it."""
+    with StampedClient(shared_cluster.nodes[2]) as paused_client:
+        for key in range(300, 303):
+            run_statement(shared_cluster, 2, make_insert(key, "old"))
+            frame, insertion = paused_client.make_unstamped_frame(make_insert(key, "deleted"))
+            shared_cluster.pause_nodes(2)
+            try:
+                paused_client.send_bytes(frame)
+                time.sleep(0.1)
+                run_statement(shared_cluster, 0, make_delete(key))
+                paused_client.send_bytes(paused_client.make_unstamped_frame(make_select(-1))[0])
+            finally:
+                shared_cluster.resume_nodes(2)
+            get_outcome(insertion)
+            check_promise(run_statement(shared_cluster, 0, make_select(key)), [], f"P9: the deleted row {key}")
