@@ -98,8 +98,7 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
   environment_.clock.report_use();
   late_write_gate_.record_write(assigned);
   WriteResult result;
-  // Only a ranked version is the same in all attempts.
-  if (!assigned.is_certain() && !is_batch && assigned.is_ranked) [[unlikely]] {
+  if (!assigned.is_certain() && !is_batch && environment_.format_gate.is_active(format::kFormat5)) [[unlikely]] {
     result = co_await join_earlier_attempt(assigned, parts.front());
     if (result.outcome == Outcome::kOverloaded) co_return on_done({Outcome::kOverloaded, Effect::kNone});
     if (result.outcome == Outcome::kSuccess) {

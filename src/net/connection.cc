@@ -13,6 +13,8 @@ namespace {
 // A backlog of this size may have closed the receive window, so that more stale bytes follow from the sender's buffers.
 constexpr size_t kFullWindowBytes = size_t{32} << 10;
 constexpr Duration kSenderBacklogGrace = std::chrono::milliseconds(500);
+// A shorter pause of reading is not worth a system call.
+constexpr Duration kMinMeasuredPause = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -30,6 +32,8 @@ void Connection::attach_to_loop(EventLoop& loop, ConnectionHandler& handler) {
   loop_ = &loop;
   handler_ = &handler;
   registered_events_ = EPOLLIN;
+  backlog_time_ = loop.get_iteration_time();
+  arrival_bound_.record_queue(backlog_time_, 0);  // A client awaits the answer to its handshake.
   loop.add_descriptor(socket_.get_value(), registered_events_, *this);
   request_flush();
 }
@@ -48,11 +52,22 @@ void Connection::set_reading_paused(bool is_paused) {
   if (loop_ == nullptr || std::exchange(is_reading_paused_, is_paused) == is_paused) return;
   if (is_paused) {
     pause_time_ = loop_->get_iteration_time();
-  } else if (loop_->get_iteration_time() - pause_time_ > EventLoop::kStallThreshold) {
-    int queued_bytes = 0;
-    is_resuming_late_ = ::ioctl(socket_.get_value(), FIONREAD, &queued_bytes) == 0 && queued_bytes > 0;
+  } else {
+    backlog_time_ = loop_->get_iteration_time();
+    if (backlog_time_ - pause_time_ > kMinMeasuredPause) {
+      const bool has_input = record_queued_bytes();
+      if (backlog_time_ - pause_time_ > EventLoop::kStallThreshold) is_resuming_late_ = has_input;
+    }
   }
   update_events();
+}
+
+bool Connection::record_queued_bytes() {
+  const MonotonicTime time = loop_->get_time();
+  int queued_bytes = 0;
+  if (::ioctl(socket_.get_value(), FIONREAD, &queued_bytes) != 0) return false;
+  arrival_bound_.record_queue(time, static_cast<size_t>(queued_bytes));
+  return queued_bytes > 0;
 }
 
 uint64_t Connection::count_delivered_bytes() const {
@@ -97,10 +112,18 @@ void Connection::read_input() {
     if (loop_->is_stalled()) stalled_input_deadline_ = stale_input_deadline_;
   }
   if (!receive_clock_) return deliver_input({buffer.data(), static_cast<size_t>(size_bytes)});
+  // A later poll would have reported the input, and this socket would have been read again.
+  if (loop_->get_handled_time() >= backlog_time_) arrival_bound_.record_queue(loop_->get_handled_time(), 0);
+  const bool is_drained = static_cast<size_t>(size_bytes) < limit_bytes;
   for (const ReceiveClock::Portion& portion : portions) {
     receive_time_ = portion.receive_time;
+    is_last_portion_ = is_drained && &portion == &portions.back();
     if (close_reason_.ok()) deliver_input(portion.bytes);
+    arrival_bound_.consume_bytes(portion.bytes.size());
   }
+  if (is_drained) return arrival_bound_.record_queue(loop_->get_iteration_time(), 0);
+  backlog_time_ = loop_->get_iteration_time();
+  record_queued_bytes();
 }
 
 void Connection::deliver_input(std::string_view bytes) {

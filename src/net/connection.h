@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "net/arrival_bound.h"
 #include "net/event_loop.h"
 #include "net/file_descriptor.h"
 #include "net/receive_clock.h"
@@ -80,6 +81,12 @@ class Connection final : private EventHandler, private Flushable {
   void enable_receive_times() { receive_clock_.emplace(socket_.get_value()); }
   // A time by which the bytes passed to handle_input had reached this machine.
   [[nodiscard]] MonotonicTime get_receive_time() const { return receive_clock_ ? receive_time_ : loop_->get_time(); }
+  // None of them had arrived at this time. These two require enable_receive_times.
+  [[nodiscard]] MonotonicTime get_min_receive_time() const { return arrival_bound_.get_min_time(); }
+  // Whether their last byte arrived at get_receive_time(), and not before.
+  [[nodiscard]] bool has_exact_end() const {
+    return is_last_portion_ && (tls_ == nullptr || !tls_->has_pending_input());
+  }
 
   // Output that was taken from the handler but is not in the kernel yet.
   [[nodiscard]] size_t get_unsent_bytes() const { return output_.size() - sent_bytes_; }
@@ -94,6 +101,8 @@ class Connection final : private EventHandler, private Flushable {
   void flush_output() override;
   [[nodiscard]] bool is_urgent() const override { return handler_->is_urgent(); }
   void read_input();
+  // Returns whether the socket has unread bytes.
+  bool record_queued_bytes();
   void deliver_input(std::string_view bytes);
   void refill_output();
   void reset_tls_buffers();
@@ -114,6 +123,9 @@ class Connection final : private EventHandler, private Flushable {
   MonotonicTime stalled_input_deadline_;
   MonotonicTime pause_time_;
   MonotonicTime receive_time_;
+  ArrivalBound arrival_bound_;
+  MonotonicTime backlog_time_;    // When the socket was last left with input, or reading resumed.
+  bool is_last_portion_ = false;  // Of a read that has emptied the socket.
   uint32_t registered_events_ = 0;
   bool is_flush_requested_ = false;
   bool is_reading_paused_ = false;

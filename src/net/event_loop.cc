@@ -21,6 +21,8 @@ namespace {
 
 // A sleeping loop wakes at least this often, so that a longer gap between iterations proves a stall.
 constexpr Duration kMaxSleep = EventLoop::kStallThreshold / 2;
+// A pause during a sleep cannot be told from the sleep, so EventLoop::get_handled_time trails by two of them.
+constexpr Duration kShortSleep = std::chrono::milliseconds(10);
 constexpr int kMaxEventsPerPoll = 256;
 // Deferred tasks may defer further tasks. After this many rounds the loop polls again, so they cannot starve I/O.
 constexpr int kMaxDeferredRounds = 8;
@@ -197,6 +199,8 @@ void EventLoop::poll_descriptors() {
   removed_handlers_.clear();
   const int event_count = wait_for_events(events);
   iteration_time_ = get_time();
+  handled_time_ = next_handled_time_;
+  if (event_count >= 0 && event_count < kMaxEventsPerPoll) next_handled_time_ = poll_time_;
   if (iteration_time_ - std::exchange(poll_time_, iteration_time_) > kStallThreshold) {
     stalled_poll_count_ = 2;  // This poll may have preceded the stall, or been interrupted by it.
   } else if (stalled_poll_count_ > 0 && !was_poll_full_) {
@@ -239,7 +243,8 @@ int EventLoop::wait_for_events(std::span<epoll_event> events) {
 // Returns false if a timer is due. The timer descriptor is set only when it has expired or would expire too late,
 // whereas a timeout argument of epoll_wait would program a kernel timer for every sleep.
 bool EventLoop::arm_timer() {
-  const MonotonicTime deadline = std::min(timers_.get_next_deadline(), poll_time_ + kMaxSleep);
+  const Duration max_sleep = frequent_poller_count_ > 0 ? kShortSleep : kMaxSleep;
+  const MonotonicTime deadline = std::min(timers_.get_next_deadline(), poll_time_ + max_sleep);
   if (deadline < armed_deadline_ || armed_deadline_ <= iteration_time_) {
     if (deadline <= get_time()) return false;
     const auto seconds = std::chrono::floor<std::chrono::seconds>(deadline.time_since_epoch());

@@ -129,6 +129,11 @@ class EventLoop final : public Scheduler {
   // The start of the current iteration. Cheaper than get_time.
   [[nodiscard]] MonotonicTime get_iteration_time() const { return iteration_time_; }
 
+  // Every descriptor that was ready at this time has been handled in an earlier iteration.
+  [[nodiscard]] MonotonicTime get_handled_time() const { return handled_time_; }
+  // While the sum of all `change`s is positive, that time is at most 20 ms old when an idle loop wakes.
+  void count_frequent_pollers(int change) { frequent_poller_count_ += change; }
+
   // True from a stall, also one during the current iteration, until every descriptor that became ready during the
   // stall has been handled once.
   [[nodiscard]] bool is_stalled() const { return stalled_poll_count_ > 0 || get_time() - poll_time_ > kStallThreshold; }
@@ -180,6 +185,9 @@ class EventLoop final : public Scheduler {
   bool is_stopping_ = false;
   MonotonicTime iteration_time_;
   MonotonicTime poll_time_;
+  MonotonicTime handled_time_;
+  MonotonicTime next_handled_time_;  // Once the events of the last poll have been handled.
+  int frequent_poller_count_ = 0;
   MonotonicTime armed_deadline_;
   int stalled_poll_count_ = 0;  // The iterations that still handle events from a stall, the current one included.
   bool was_poll_full_ = false;

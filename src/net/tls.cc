@@ -187,6 +187,11 @@ void TlsSession::shrink_buffers(size_t max_capacity_bytes) {
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
+bool TlsSession::has_pending_input() const {
+  // OpenSSL has already consumed the header of an incomplete record's body.
+  return SSL_has_pending(ssl_.get()) != 0 || std::string_view(SSL_rstate_string(ssl_.get())) == "RB";
+}
+
 bool TlsSession::has_pending_output() const { return BIO_ctrl_pending(SSL_get_wbio(ssl_.get())) > 0; }
 
 }  // namespace tidemark::net

@@ -41,6 +41,9 @@ class TlsSession {
 
   [[nodiscard]] bool is_established() const;
 
+  // Whether the input of decrypt_bytes has ended inside a record.
+  [[nodiscard]] bool has_pending_input() const;
+
   // Whether encrypt_bytes has output even without plaintext.
   [[nodiscard]] bool has_pending_output() const;
 

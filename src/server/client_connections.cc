@@ -42,6 +42,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
     connection_.attach_to_loop(owner.loop_, *this);
   }
 
+  ~Client() override { owner_.loop_.count_frequent_pollers(polls_frequently_ ? -1 : 0); }
+
   [[nodiscard]] bool is_logged_in() const { return session_.is_logged_in(); }
 
   void close_if_quiet(bool is_overdue) {
@@ -71,7 +73,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   void handle_input(std::string_view bytes) override {
     if (is_closing_) return;
     has_recent_traffic_ = true;
-    session_.receive_bytes(bytes, select_admission(), connection_.get_receive_time());
+    session_.receive_bytes(bytes, select_admission(), connection_.get_receive_time(),
+                           connection_.get_min_receive_time(), connection_.has_exact_end());
     if (!session_.is_accepting_input()) connection_.set_reading_paused(true);
   }
 
@@ -86,6 +89,9 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   void take_output(std::string& buffer) override {
     if (is_closing_) return;
     session_.take_output(buffer);
+    // The arrival of such writes would otherwise be so uncertain on an idle loop that they are late.
+    if (session_.has_unstamped_writes() && !std::exchange(polls_frequently_, true))
+      owner_.loop_.count_frequent_pollers(1);
     has_recent_traffic_ = true;
     connection_.set_reading_paused(!session_.is_accepting_input());
     if (session_.is_finished()) start_closing();
@@ -121,6 +127,7 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   std::optional<MonotonicTime> stall_time_;
   bool has_recent_traffic_ = true;
   bool is_closing_ = false;
+  bool polls_frequently_ = false;
 };
 
 ClientConnections::ClientConnections(net::EventLoop& loop, cql::SessionHost& session_host,

@@ -472,7 +472,8 @@ class WriteExecution final : public Execution {
     absl::InlinedVector<uint64_t, 1> hashes;
     for (const PartitionWrite& partition : partitions)
       hashes.push_back(hash_table_partition(partition.store_name, partition.key));
-    if (!work_.try_order_write(assigned_.version, hashes)) return make_timeout_error(std::string(kInvertedWriteMessage));
+    if (!work_.try_order_write(assigned_.version, hashes))
+      return make_timeout_error(std::string(kInvertedWriteMessage));
     is_single_partition_ = partitions.size() <= 1;
     has_intents_ = needs_intents();
     if (!is_single_partition_) work_.charge_cost(static_cast<int64_t>(partitions.size()));

@@ -20,7 +20,7 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       client(std::move(client_state)),
       stream_id(header.stream_id),
       opcode(header.opcode),
-      stamp(client->stamper, peek_timestamp(opcode, body), client->arrival_time),
+      stamp(client->stamper, peek_timestamp(opcode, body), client->arrival_time, client->arrival_uncertainty),
       sequence_id_(client->sequencer.add_request()),
       resumption_time_(arrival_time),
       permit_(client->loop.node.memory, this) {

@@ -86,7 +86,8 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   LoopState& loop;
   RequestStamper stamper{loop.database, loop.read_wall_clock};
   RequestSequencer sequencer;
-  MonotonicTime arrival_time;  // Of the bytes that are being handled, on the hardware clock.
+  MonotonicTime arrival_time;      // Of the bytes that are being handled, on the hardware clock.
+  Duration arrival_uncertainty{};  // They may have arrived this much earlier.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;
   std::string address;
   DriverProfile driver;

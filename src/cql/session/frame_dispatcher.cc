@@ -172,14 +172,16 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
 }
 
 // Handles the frame at the start of `bytes`. Returns how many bytes it consumed, or zero and in `missing_bytes` how
-// many more it needs.
-size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admission admission, size_t& missing_bytes) {
+// many more it needs. `has_exact_end` is as for Session::receive_bytes.
+size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admission admission, bool has_exact_end,
+                     size_t& missing_bytes) {
   size_t frame_bytes = get_header_size(bytes[0]);
   if (bytes.size() >= frame_bytes) {
     const FrameHeader header = decode_frame_header(bytes);
     if (!check_header(*client, header)) return frame_bytes;
     frame_bytes += header.body_bytes;
     if (bytes.size() >= frame_bytes) {
+      if (has_exact_end && bytes.size() == frame_bytes) client->arrival_uncertainty = {};
       dispatch_frame(client, header, bytes.substr(kFrameHeaderBytes, header.body_bytes), admission);
       return frame_bytes;
     }
@@ -213,7 +215,7 @@ void begin_partial_frame(ClientState& client, std::string_view bytes) {
 }
 
 // Adds `bytes` to the client's incomplete frame, and handles the frame if they complete it.
-void continue_frame(const ClientPointer& client, std::string_view bytes, Admission admission) {
+void continue_frame(const ClientPointer& client, std::string_view bytes, Admission admission, bool has_exact_end) {
   if (!client->may_grow_frame(bytes.size())) {
     return refuse_partial_frame(*client, client->take_partial_frame(), client->missing_bytes - bytes.size());
   }
@@ -221,7 +223,7 @@ void continue_frame(const ClientPointer& client, std::string_view bytes, Admissi
   client->missing_bytes -= bytes.size();
   if (client->missing_bytes > 0) return;
   const std::string frame = client->take_partial_frame();
-  const size_t consumed_bytes = consume_frame(client, frame, admission, client->missing_bytes);
+  const size_t consumed_bytes = consume_frame(client, frame, admission, has_exact_end, client->missing_bytes);
   // Only the header may have been completed.
   if (consumed_bytes == 0) return client->extend_partial_frame(frame);
   // A refusal consumes only the header. The body that it discards starts in `frame`, and not in the next input.
@@ -230,7 +232,7 @@ void continue_frame(const ClientPointer& client, std::string_view bytes, Admissi
 
 }  // namespace
 
-void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admission admission) {
+void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admission admission, bool has_exact_end) {
   size_t& missing_bytes = client->missing_bytes;
   while (!bytes.empty() && !client->has_failed) {
     size_t consumed_bytes = 0;
@@ -239,9 +241,10 @@ void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admissi
       client->discarded_bytes -= consumed_bytes;
     } else if (!client->partial_frame.empty()) {
       consumed_bytes = std::min(missing_bytes, bytes.size());
-      continue_frame(client, bytes.substr(0, consumed_bytes), admission);
+      continue_frame(client, bytes.substr(0, consumed_bytes), admission,
+                     has_exact_end && consumed_bytes == bytes.size());
     } else {
-      consumed_bytes = consume_frame(client, bytes, admission, missing_bytes);
+      consumed_bytes = consume_frame(client, bytes, admission, has_exact_end, missing_bytes);
       if (consumed_bytes == 0) begin_partial_frame(*client, std::exchange(bytes, {}));
     }
     bytes.remove_prefix(consumed_bytes);

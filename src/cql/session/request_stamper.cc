@@ -40,8 +40,12 @@ absl::Status make_timestamp_error(TimestampVerdict verdict, int64_t timestamp_mi
 
 }  // namespace
 
-RequestStamp::RequestStamp(RequestStamper& stamper, std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time)
-    : stamper_(stamper), timestamp_micros_(timestamp_micros), start_{arrival_time} {
+RequestStamp::RequestStamp(RequestStamper& stamper, std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time,
+                           Duration arrival_uncertainty)
+    : stamper_(stamper),
+      timestamp_micros_(timestamp_micros),
+      arrival_uncertainty_(arrival_uncertainty),
+      start_{arrival_time} {
   stamper.add_request(*this);
 }
 
@@ -79,7 +83,8 @@ bool RequestStamp::try_order_write(const Version& version, std::span<const uint6
     add_write(stamper_.unstamped_writes_, kMinMixedWriteCount);
     return true;
   }
-  if (has_inversion(group_->second.writes) || (precedes_unstamped_request_ && has_inversion(stamper_.unstamped_writes_)))
+  if (has_inversion(group_->second.writes) ||
+      (precedes_unstamped_request_ && has_inversion(stamper_.unstamped_writes_)))
     return false;
   add_write(group_->second.writes, kMinTiedWriteCount);
   if (precedes_unstamped_request_) add_write(stamper_.preceding_writes_, kMinMixedWriteCount);
@@ -131,12 +136,23 @@ void RequestStamper::date_request(RequestStamp& stamp) {
   reference.node_wall_time = wall_time;
   const MonotonicTime arrival_time = stamp.start_.arrival_time;
   const clock::DatedTimestamp dated =
-      stamp.timestamp_micros_
-          ? reference.date_timestamp(*stamp.timestamp_micros_, arrival_time)
-          : clock::DatedTimestamp{TimestampVerdict::kAccepted, reference.date_arrival(arrival_time)};
+      stamp.timestamp_micros_ ? reference.date_timestamp(*stamp.timestamp_micros_, arrival_time)
+                              : clock::DatedTimestamp{TimestampVerdict::kAccepted, date_arrival(stamp, reference)};
   stamp.verdict_ = dated.verdict;
   stamp.start_ = dated.start;
   if (stamp.timestamp_micros_ && reference.are_bounds_current) database_.report_timestamp_age(stamp.get_arrival_age());
+}
+
+clock::RequestStart RequestStamper::date_arrival(const RequestStamp& stamp,
+                                                 const clock::ClockReference& reference) const {
+  const MonotonicTime arrival_time = stamp.start_.arrival_time;
+  const MonotonicTime min_time = std::max(arrival_time - stamp.arrival_uncertainty_, last_start_time_);
+  // No write starts and is acknowledged within a shorter interval. A longer one makes the request late, so that it is
+  // logged only if both ends give the same data.
+  const bool is_uncertain = arrival_time - min_time > clock::kDefaultTimelyAge;
+  clock::RequestStart start = reference.date_arrival(is_uncertain ? min_time : arrival_time);
+  start.arrival_time = arrival_time;
+  return start;
 }
 
 bool RequestStamper::assign_version(RequestStamp& stamp) {
@@ -148,7 +164,8 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   // The counter orders equal timestamps. A higher clock reading could overtake the client's next timestamp.
   const ClockMicros min_micros = timestamp_micros ? last_version_micros_ : max_version_micros_ + 1;
   stamp.start_.connection = this;
-  stamp.start_.follows_timely_tie = timestamp_micros && (*timestamp_micros == last_timely_timestamp_micros_ || stamp.group_->second.has_timely_request);
+  stamp.start_.follows_timely_tie = timestamp_micros && (*timestamp_micros == last_timely_timestamp_micros_ ||
+                                                         stamp.group_->second.has_timely_request);
   stamp.start_.is_retry =
       !is_first_attempt && std::chrono::microseconds(last_timestamp_micros_ - *timestamp_micros) > clock::kMaxTimelyAge;
   stamp.version_ = database_.assign_version(stamp.start_, is_first_attempt ? min_micros : 0);

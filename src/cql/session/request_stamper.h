@@ -28,8 +28,10 @@ using TimestampGroups = std::map<int64_t, TimestampGroup>;
 // any read.
 class RequestStamp {
  public:
-  // `timestamp_micros` is the driver's, and `arrival_time` is of the hardware clock. `stamper` must outlive the stamp.
-  RequestStamp(RequestStamper& stamper, std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time);
+  // `timestamp_micros` is the driver's, and `arrival_time` is of the hardware clock. The request may have arrived
+  // `arrival_uncertainty` earlier. `stamper` must outlive the stamp.
+  RequestStamp(RequestStamper& stamper, std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time,
+               Duration arrival_uncertainty = {});
   ~RequestStamp();
   RequestStamp(const RequestStamp&) = delete;
   RequestStamp& operator=(const RequestStamp&) = delete;
@@ -61,6 +63,7 @@ class RequestStamp {
 
   RequestStamper& stamper_;
   const std::optional<int64_t> timestamp_micros_;
+  const Duration arrival_uncertainty_;
   clock::RequestStart start_;
   clock::TimestampVerdict verdict_ = clock::TimestampVerdict::kUndecided;  // Final once the stamp does not wait.
   uint64_t request_index_ = 0;
@@ -80,6 +83,8 @@ class RequestStamper {
   RequestStamper(coordination::Database& database, std::function<ClockMicros()> read_wall_clock)
       : database_(database), read_wall_clock_(std::move(read_wall_clock)) {}
 
+  [[nodiscard]] bool has_unstamped_writes() const { return !unstamped_writes_.is_empty(); }
+
   // Extrapolates from the last accepted timestamp, without reading a clock. The parameters are those of a RequestStamp.
   [[nodiscard]] bool is_probably_late(std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time) const {
     using std::chrono::microseconds;
@@ -93,6 +98,8 @@ class RequestStamper {
 
   void add_request(RequestStamp& stamp);
   void date_request(RequestStamp& stamp);
+  [[nodiscard]] clock::RequestStart date_arrival(const RequestStamp& stamp,
+                                                 const clock::ClockReference& reference) const;
   // Both return false if a request must wait for the version clock.
   bool assign_version(RequestStamp& stamp);
   bool assign_waiting_versions();

@@ -118,11 +118,16 @@ Session::~Session() {
   client_->close_connection();
 }
 
-void Session::receive_bytes(std::string_view bytes, Admission admission, MonotonicTime receive_time) {
+void Session::receive_bytes(std::string_view bytes, Admission admission, MonotonicTime receive_time,
+                            MonotonicTime min_receive_time, bool has_exact_end) {
   const MonotonicTime now = client_->loop.scheduler.get_time();
-  client_->arrival_time = client_->loop.database.get_hardware_time() - (now - std::min(now, receive_time));
-  dispatch_bytes(client_, bytes, admission);
+  receive_time = std::min(now, receive_time);
+  client_->arrival_time = client_->loop.database.get_hardware_time() - (now - receive_time);
+  client_->arrival_uncertainty = receive_time - std::min(receive_time, min_receive_time);
+  dispatch_bytes(client_, bytes, admission, has_exact_end);
 }
+
+bool Session::has_unstamped_writes() const { return client_->stamper.has_unstamped_writes(); }
 
 void Session::take_output(std::string& buffer) { client_->take_output(buffer); }
 

@@ -121,9 +121,14 @@ class Session {
   Session& operator=(const Session&) = delete;
 
   // Consumes all of `bytes`, which may end inside a frame and need not outlive the call.
-  // `receive_time` is when they reached this machine, by default now.
+  // They reached this machine between `min_receive_time` and `receive_time`, by default now. With `has_exact_end`, the
+  // last one did at `receive_time`.
   void receive_bytes(std::string_view bytes, Admission admission = Admission::kAccept,
-                     MonotonicTime receive_time = MonotonicTime::max());
+                     MonotonicTime receive_time = MonotonicTime::max(),
+                     MonotonicTime min_receive_time = MonotonicTime::max(), bool has_exact_end = false);
+
+  // Whether it has had a write without a timestamp.
+  [[nodiscard]] bool has_unstamped_writes() const;
 
   // Clears `buffer` and swaps it with the pending output. Call it only when the previous output has been written, so
   // that a client that does not read is subject to backpressure.
