@@ -16,7 +16,8 @@ class ConnectionOrderTest : public ScriptedCluster {
   int64_t read_timestamp() { return static_cast<int64_t>(simulator_.read_wall_clock({})); }
 
   StampPointer receive_request(std::optional<int64_t> timestamp_micros, Duration arrival_uncertainty = {}) {
-    return std::make_unique<cql::RequestStamp>(connection_, timestamp_micros, database_.get_hardware_time(),
+    if (!connection_) connection_.emplace(get_database(), [this] { return simulator_.read_wall_clock({}); });
+    return std::make_unique<cql::RequestStamp>(*connection_, timestamp_micros, get_database().get_hardware_time(),
                                                arrival_uncertainty);
   }
 
@@ -26,8 +27,9 @@ class ConnectionOrderTest : public ScriptedCluster {
     return stamp.try_order_write(assigned.version, {&partition_hash, 1});
   }
 
-  coordination::Database& database_ = *get_node(4).get_boot()->database;
-  cql::RequestStamper connection_{database_, [this] { return simulator_.read_wall_clock({}); }};
+  coordination::Database& get_database() { return *get_node(4).get_boot()->database; }
+
+  std::optional<cql::RequestStamper> connection_;
 };
 
 // F2.

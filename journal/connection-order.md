@@ -1,0 +1,39 @@
+# The order of one connection's writes
+
+Testers lost acknowledged writes in four ways (F2, F3, F4, F9). In each, a version contradicted the order in which one connection had sent its
+requests, or the time at which one had arrived.
+
+## One check of the final version
+
+Versions follow the order of sending by construction, except between equal timestamps, where ranks decide, and where a timestamp precedes the arrival of
+an earlier request that has none. `RequestStamp::try_order_write` checks both each time that a write is sent, plain or conditional, and refuses the second of an inverted pair.
+
+| Option | Result |
+| --- | --- |
+| Raise the later write's version | Its other attempts would have another version, and a delayed one could undo later writes. |
+| Move the repetition count below the sequence number | Fixes F2 only, and backups of release 0.6 decode those bits. |
+| Remember all writes of the last 7 s | Megabytes for a busy connection |
+| A ring of recent writes, whose evicted ones count as writes of every partition | Not built: it would refuse the speculative attempts of every busy client. |
+| **A group for each timestamp, which its requests keep alive** | Chosen. A request that arrives after an acknowledgement is late, so the conflict search orders it. A `WriteTimeout` keeps the group for 7 s. |
+
+Writes without a timestamp, and those whose timestamps precede one, are in two rings. Their evicted entries can refuse only a client that mixes both kinds.
+A request whose timestamp is over 50 ms below an earlier one is a retry, and is not compared with them.
+
+The `cql` simulation got the features `equal_timestamps` and `mixed_timestamps`, which only `--with` selects, so that other seeds keep their histories.
+@@NUMBERS@@
+The first fix checked only plain writes, and 3 of 150 seeds then showed K1120.
+
+## The arrival is an interval
+
+The kernel's timestamp is an upper bound. The lower one is the last time at which the bytes were known to be absent: an earlier poll that did not report the socket,
+a read that emptied it, or `FIONREAD` in a backlog. The last frame of a read that empties the socket is exact, so a client that awaits its answers is never affected.
+
+| Option | Result |
+| --- | --- |
+| The previous read as the lower bound | Every burst after an idle period would be late. |
+| The timestamps of earlier portions | Wrong, because a partly read buffer can still grow and take a later timestamp. |
+| Trust a sleep that ends before its timer | A shorter pause goes unnoticed. The loop sleeps for 10 ms instead, while it has such clients. |
+| Refuse every write with an uncertain arrival | Has no exception, but would fail a bulk load with Rust's defaults at every delay of 30 ms. Not built. |
+| **Date it by the lower bound, and check it as a late write** | Chosen. Only a conflict refuses it, and the check from memory now also serves requests without a timestamp. |
+
+An interval of up to 30 ms is dated by its end, as before: no other write starts and is acknowledged within it.
