@@ -97,6 +97,9 @@ class NodeSupervisor {
     replay_and_connect();
     wait_until([&] { return node_.is_clock_ready() && are_replicas_active(node_); }, kReadinessTimeout,
                kReadinessPollInterval);
+    // Before a new cluster's first epoch, one timestamp can have different versions on two nodes.
+    wait_until([&] { return node_.get_handles().clock.read_reference().schedule.is_agreed; }, kNoTimeout,
+               kReadinessPollInterval);
     if (stop_reason_) return;
     if (absl::Status status = node_.start_accepting_clients(); !status.ok()) {
       stop_reason_ = std::move(status);

@@ -32,6 +32,14 @@ def write_until_acknowledged(client: StampedClient, text: str, clock_offset_seco
     wait_until(try_write, f"{text} is acknowledged")
 
 
+def test_new_cluster_accepts_clients_only_after_its_first_epoch(new_cluster: LocalCluster) -> None:
+    """L3."""
+    start_item_cluster(new_cluster)
+    for node in new_cluster.nodes:
+        earlier_lines = node.log_file.read_text().partition("accepting clients")[0]
+        check_promise("the timestamp epoch is agreed" in earlier_lines, True, f"node {node.index} had an epoch")
+
+
 @pytest.mark.parametrize("step_seconds", [8 * HOUR_SECONDS, -HOUR_SECONDS])
 def test_writes_resume_after_a_step_of_all_wall_clocks(new_cluster: LocalCluster, step_seconds: int) -> None:
     """To the nodes, the suspension of their machine is a step forward."""
