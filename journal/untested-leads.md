@@ -22,7 +22,6 @@ Model testers and the authors of fixes saw or read these. None has been confirme
 | Two returning copies, one of them the target of a lost move, can vote with each other for the round trip until a recovered replica answers them. Their writes end in frozen copies. | Code |
 | A node that is paused across several snapshots of one backup may keep one of them for an hour. | Code |
 | Without a fault or a WAN, truncations beside concurrent writes were cancelled. | 2 of 4, on a loaded machine |
-| A version lead that decreases when slow links heal may reorder writes. | Code |
 | Before finalization, the restore of a 16 MB row of release 0.3 fails with "node is overloaded". | Seen once |
 | A replaced node without replicas was still leaving after 100 s, behind another removal's stuck moves. | 2 of 2 runs |
 | The automatic replacement's space check ignores earlier removals, and `node replace` of a leaving node checks no space. | Code |

@@ -38,6 +38,20 @@ int64_t get_max_advance_micros(Duration elapsed) {
   return (elapsed.count() + elapsed.count() / kRateErrorDivisor + 999) / 1000;
 }
 
+// The version lead and the version of a request without a timestamp. A lower lead takes effect at half the rate of
+// time, as it does for timestamps, so that versions keep increasing.
+std::pair<ClockMicros, ClockMicros> date_cluster_time(const TimestampSchedule& schedule, ClockMicros start_micros) {
+  const TimestampEpoch& epoch = schedule.find_current_epoch(start_micros);
+  int64_t lead_micros = epoch.lead_micros;
+  if (&epoch != schedule.epochs.data()) {
+    const TimestampEpoch& previous = *std::prev(&epoch);
+    const int64_t elapsed_micros =
+        static_cast<int64_t>(start_micros) - epoch.previous_end_micros - previous.wall_offset_micros;
+    lead_micros = std::max(lead_micros, previous.lead_micros - elapsed_micros / 2);
+  }
+  return {epoch.lead_micros, start_micros + lead_micros};
+}
+
 Duration read_system_clock(clockid_t clock_id) {
   timespec time{};
   clock_gettime(clock_id, &time);
@@ -237,10 +251,11 @@ AssignedVersion VersionAssigner::assign_client_version(RequestStart start, Clock
   }
   const bool has_timestamp = start.version_half_micros != 0;
   if (!has_timestamp) start.micros = std::min(start.micros, max_arrival_micros + kToleranceMicros);
-  const ClockMicros lead_micros =
-      has_timestamp ? start.version_half_micros / 2 - start.micros : clock_.get_version_lead() / kMicrosecond;
+  const auto [lead_micros, dated_micros] =
+      has_timestamp ? std::pair(start.version_half_micros / 2 - start.micros, start.version_half_micros / 2)
+                    : date_cluster_time(clock_.read_reference().schedule, start.micros);
   const bool is_ranked = ranks_ties && has_timestamp;
-  const ClockMicros version_micros = std::max(start.micros + lead_micros, is_ranked ? 0 : min_micros);
+  const ClockMicros version_micros = std::max(dated_micros, is_ranked ? 0 : min_micros);
   const uint32_t counter = kFirstBackdatedCounter + backdated_count_;
   backdated_count_ = (backdated_count_ + 1) % (kTimelyRank - kFirstBackdatedCounter);
   const auto hold_micros = static_cast<int64_t>(version_micros - lead_micros - kToleranceMicros - latest);

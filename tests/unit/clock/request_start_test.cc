@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "clock/epoch_planner.h"
+#include "clock/version_clock.h"
 
 namespace tidemark::clock {
 namespace {
@@ -44,6 +45,24 @@ TEST(RequestStartTest, AcceptsOnlyTimestampsWithinTheLimits) {
   EXPECT_EQ(reference.date_timestamp(INT64_MAX, reference.time).verdict, TimestampVerdict::kTooNew);
   reference.are_bounds_current = false;
   EXPECT_EQ(get_verdict(reference, 0s), TimestampVerdict::kUndecided);
+}
+
+// K1121.
+TEST(RequestStartTest, RequestWithoutTimestampFollowsTheRampOfALowerLead) {
+  TimestampSchedule schedule = convert_schedule(propose_translation({.lead = 30ms}));
+  schedule.proposed_count = 0;
+  MonotonicTime now(1h);
+  VersionClock clock([&now] { return now; });
+  VersionAssigner assigner(clock, NodeId{1}, 1, 0);
+  clock.publish_schedule(schedule);
+  for (int64_t offset_micros = -50'000; offset_micros < 200'000; offset_micros += 10'000, now += 10ms) {
+    const int64_t micros = schedule.epochs[1].first_timestamp_micros + offset_micros;
+    clock.publish_bounds({now, now + 1s, static_cast<ClockMicros>(micros), static_cast<ClockMicros>(micros)});
+    const ClockReference reference = clock.read_reference();
+    EXPECT_EQ(assigner.assign_version(reference.date_arrival(now), 0).value().version.clock_micros,
+              reference.date_timestamp(micros, now).start.version_half_micros / 2)
+        << "offset_micros=" << offset_micros;
+  }
 }
 
 TEST(RequestStartTest, LowerLeadKeepsEveryTimestampAndItsOrder) {
