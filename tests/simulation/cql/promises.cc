@@ -98,7 +98,10 @@ bool Promises::must_precede(const Operation& first, const Operation& second) con
   const bool may_precede =
       first.kind != kPlainWrite && second.kind == kPlainWrite &&
       (second.outcome != Outcome::kSuccess || (first.get_written_fields() & second.get_written_fields()) == 0);
-  if (is_sent_before(first, second) && !may_precede) return true;
+  // If both were delayed, `first` is dated by its arrival and `second` is refused, so it orders nothing.
+  const bool may_be_refused = !first.call->request.timestamp_micros && second.call->request.timestamp_micros &&
+                              second.outcome != Outcome::kSuccess;
+  if (is_sent_before(first, second) && !may_precede && !may_be_refused) return true;
   return first.kind == kPlainWrite && must_lose_to(first, second, first_epoch_time);
 }
 
