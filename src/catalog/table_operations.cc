@@ -143,6 +143,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   table = definition;
   table.clear_attributes();
   table.clear_index_claims();
+  table.clear_default_ttl_change_micros();
   TIDEMARK_RETURN_IF_ERROR(append_attributes(table, definition.attributes(), keyspace, Conditional::kNo));
   const bool is_restored = definition.table_id() != 0;
   const bool has_format_5 = context.environment.format_gate.is_active(format::kFormat5);
@@ -454,13 +455,18 @@ void alter_table(Context& context, const TableReference& reference, Editor<Table
                  const StatementPointer& statement, ChangeCallback on_done) {
   change_descriptor<TableDescriptor>(
       context, make_table_key(reference),
-      [reference, editor = std::move(editor)](TableDescriptor& table,
-                                              const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+      [&context, reference, statement, editor = std::move(editor)](
+          TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
         const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
         TIDEMARK_ASSIGN_OR_RETURN(const bool needs_release, edit_table_options(table, editor));
         TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
-        Edit edit = make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
+        const bool changes_ttl = table.options().default_ttl_seconds() != previous_ttl_seconds;
+        if (changes_ttl) {
+          table.set_default_ttl_change_micros(std::max(context.environment.read_clock().value_or(0),
+                                                       statement ? statement->find_start_micros().value_or(0) : 0));
+        }
+        Edit edit = make_alteration_edit(table, changes_ttl);
         edit.releases_tombstones = needs_release;
         return edit;
       },

@@ -254,8 +254,9 @@ void search_conflicts(replication::ShardClient& shard_client,
 }
 
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, replication::ReadLevel level,
-                         Callback<bool> on_done) {
+                         ClockMicros min_backdated_micros, Callback<bool> on_done) {
   const auto detector = std::make_shared<ConflictDetector>(part.mutation);
+  detector->count_backdated_deletions(min_backdated_micros);
   SearchRequest search = make_partition_search(part, detector);
   search.read_level = level;
   run_search(shard_client, std::move(search),

@@ -36,7 +36,7 @@ void find_later_version(replication::ShardClient& shard_client, ShardId shard_id
 
 // As the functions of Database.
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, replication::ReadLevel level,
-                         Callback<bool> on_done);
+                         ClockMicros min_backdated_micros, Callback<bool> on_done);
 void rule_out_store_writes(replication::ShardClient& shard_client, const StoreName& store_name,
                            ClockMicros start_micros, Callback<bool> on_done);
 

@@ -52,6 +52,9 @@ class Database {
   // Whether it has USING TIMESTAMP.
   [[nodiscard]] virtual bool has_explicit_timestamps() const { return false; }
 
+  // Whether a mutation may use MutationBuilder::set_ttl_start.
+  [[nodiscard]] virtual bool has_ttl_starts() const { return false; }
+
   // As SearchQueue::is_shedding.
   [[nodiscard]] virtual bool is_shedding_late_writes() const { return false; }
 
@@ -62,8 +65,10 @@ class Database {
   virtual void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
                                   Callback<serial::SerialResult> on_done) = 0;
 
-  // Reports true if applying the stamped `part` now would undo no higher write that a read at `level` sees.
-  virtual void rule_out_overwrites(batch::Part part, replication::ReadLevel level, Callback<bool> on_done) = 0;
+  // Reports true if applying the stamped `part` now would undo no higher write that a read at `level` sees. See
+  // ConflictDetector for `min_backdated_micros`.
+  virtual void rule_out_overwrites(batch::Part part, replication::ReadLevel level, ClockMicros min_backdated_micros,
+                                   Callback<bool> on_done) = 0;
   // Reports true if the store has no acknowledged value with a version above `start_micros`. Both report false if the
   // search fails or exceeds its limit.
   virtual void rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros, Callback<bool> on_done) = 0;

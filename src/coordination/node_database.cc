@@ -260,8 +260,10 @@ Coroutine<serial::SerialResult> NodeDatabase::decide_request(serial::RequestTime
   co_return result;
 }
 
-void NodeDatabase::rule_out_overwrites(batch::Part part, replication::ReadLevel level, Callback<bool> on_done) {
-  coordination::rule_out_overwrites(environment_.shard_client, std::move(part), level, std::move(on_done));
+void NodeDatabase::rule_out_overwrites(batch::Part part, replication::ReadLevel level, ClockMicros min_backdated_micros,
+                                       Callback<bool> on_done) {
+  coordination::rule_out_overwrites(environment_.shard_client, std::move(part), level, min_backdated_micros,
+                                    std::move(on_done));
 }
 
 void NodeDatabase::rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros,

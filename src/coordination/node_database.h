@@ -34,6 +34,7 @@ class NodeDatabase final : public Database {
                       Callback<replication::WriteResult> on_done) override;
   void write_batch(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                    Callback<replication::WriteResult> on_done) override;
+  [[nodiscard]] bool has_ttl_starts() const override { return environment_.format_gate.is_active(format::kFormat6); }
   [[nodiscard]] bool has_barriers() const override { return environment_.format_gate.is_active(format::kFormat5); }
   [[nodiscard]] bool has_explicit_timestamps() const override {
     return environment_.format_gate.is_active(format::kFormat5);
@@ -44,7 +45,8 @@ class NodeDatabase final : public Database {
   }
   void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
                           Callback<serial::SerialResult> on_done) override;
-  void rule_out_overwrites(batch::Part part, replication::ReadLevel level, Callback<bool> on_done) override;
+  void rule_out_overwrites(batch::Part part, replication::ReadLevel level, ClockMicros min_backdated_micros,
+                           Callback<bool> on_done) override;
   void rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros, Callback<bool> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;

@@ -29,6 +29,9 @@ class MutationBuilder {
   // derive from that version. The next change of a row must begin it. Requires format 5.
   void set_timestamp(std::optional<ClockMicros> timestamp_micros);
 
+  // The TTLs of the later changes count from `start_micros`, but no cell expires below its version. Requires format 6.
+  void set_ttl_start(ClockMicros start_micros);
+
   void delete_partition();
   void delete_range(const ClusteringRange& range);
 

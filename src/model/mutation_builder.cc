@@ -37,6 +37,11 @@ void MutationBuilder::set_timestamp(std::optional<ClockMicros> timestamp_micros)
   append_varint(bytes_, timestamp_micros ? *timestamp_micros + 1 : 0);
 }
 
+void MutationBuilder::set_ttl_start(ClockMicros start_micros) {
+  append_operation(bytes_, MutationOperation::kSetTtlStart);
+  append_varint(bytes_, start_micros);
+}
+
 void MutationBuilder::delete_partition() { append_operation(bytes_, MutationOperation::kDeletePartition); }
 
 void MutationBuilder::delete_range(const ClusteringRange& range) {

@@ -79,6 +79,7 @@ class MutationDecoder {
   void finish_version() {
     finish_timestamp();
     list_element_count_ = 0;
+    ttl_start_micros_.reset();
   }
 
   // The same for timestamp_micros_.
@@ -125,6 +126,9 @@ class MutationDecoder {
         finish_timestamp();
         timestamp_micros_ = reader_.read_varint() - 1;
         if (timestamp_micros_ == UINT64_MAX) timestamp_micros_.reset();
+        return;
+      case MutationOperation::kSetTtlStart:
+        ttl_start_micros_ = reader_.read_varint();
         return;
       case MutationOperation::kDeletePartition:
         deletes_partition_ = true;
@@ -200,7 +204,9 @@ class MutationDecoder {
 
   void read_expiry(Cell& cell) {
     const uint32_t ttl_seconds = read_number(UINT32_MAX);
-    if (ttl_seconds != 0) cell.expiry_micros = row_version_.clock_micros + ttl_seconds * kMicrosPerSecond;
+    if (ttl_seconds == 0) return;
+    const ClockMicros start_micros = ttl_start_micros_.value_or(row_version_.clock_micros);
+    cell.expiry_micros = std::max(start_micros + ttl_seconds * kMicrosPerSecond, row_version_.clock_micros);
   }
 
   // Prepended keys precede appended keys and descend with the version.
@@ -266,6 +272,7 @@ class MutationDecoder {
   MutationSummary* summary_;
 
   std::optional<ClockMicros> timestamp_micros_;  // The explicit one of the current changes.
+  std::optional<ClockMicros> ttl_start_micros_;
   bool deletes_partition_ = false;
   std::vector<Cell> range_tombstones_;
   std::forward_list<std::string> element_keys_;  // Owns the keys that the mutation does not contain.

@@ -29,6 +29,8 @@ enum class MutationOperation : uint8_t {
   // Since format 5.
   kKeepHistory = 25,
   kSetTimestamp = 31,
+  // Since format 6.
+  kSetTtlStart = 32,
 };
 
 }  // namespace tidemark

@@ -43,8 +43,19 @@ bool is_added_at(const Cell& cell, const Version& version) {
   return cell.element_key.starts_with(prefix);
 }
 
-bool has_explicit_timestamp(const Cell& cell) {
-  return cell.version == make_explicit_version(cell.version.clock_micros, /*is_tombstone=*/false);
+// Also holds for the tombstone of an assigned collection.
+bool is_explicit_version(const Version& version) {
+  const Version value_version = make_explicit_version(version.clock_micros, /*is_tombstone=*/false);
+  return version == value_version || version == get_previous_version(value_version) ||
+         version == make_explicit_version(version.clock_micros, /*is_tombstone=*/true);
+}
+
+bool has_lower_attribute_id(const Cell& left, const Cell& right) { return left.attribute_id < right.attribute_id; }
+
+template <typename Cells>
+auto find_equal_cells(Cells& sorted_cells, const Cell& stored, bool (*is_before)(const Cell&, const Cell&)) {
+  const auto [first, last] = std::equal_range(sorted_cells.begin(), sorted_cells.end(), stored, is_before);
+  return std::span(first, last);
 }
 
 // Returns the version of the request that has added the list element with `element_key`, which is zero if it assigned.
@@ -143,10 +154,13 @@ void ConflictDetector::add_stored_record(RecordKind kind, std::string_view clust
 }
 
 bool ConflictDetector::has_conflict() const {
-  const auto has_removed_element = [](const WrittenRow& row) {
-    return std::ranges::any_of(row.element_moves, [](const auto& entry) {
-      return entry.second.tombstone_version > entry.second.value_version;
-    });
+  const auto is_omitted = [](const WrittenCell& cell) {
+    return cell.is_below_tied_assignment && !cell.has_higher_element;
+  };
+  const auto has_removed_element = [&](const WrittenRow& row) {
+    return std::ranges::any_of(row.cells, is_omitted) || std::ranges::any_of(row.element_moves, [](const auto& entry) {
+             return entry.second.tombstone_version > entry.second.value_version;
+           });
   };
   if (has_removed_element(static_row_) ||
       std::ranges::any_of(rows_, [&](const auto& entry) { return has_removed_element(entry.second); }))
@@ -171,12 +185,15 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
     has_concurrent_write_ = true;
     return;
   }
+  check_backdated_deletion(tombstones.get_partition_version());
   if (const Version& version = tombstones.get_partition_version(); version > version_) {
     partition_cover_micros_ = version.clock_micros;
     cover_row(static_row_, version);
     add_stored_range("", "", version);
   }
   for (const RangeTombstone& range : tombstones.get_ranges()) {
+    const auto row = rows_.lower_bound(range.start);
+    if (row != rows_.end() && (range.end.empty() || row->first < range.end)) check_backdated_deletion(range.version);
     if (range.version > version_) add_stored_range(range.start, range.end, range.version);
   }
 }
@@ -192,9 +209,9 @@ void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range,
   RecordReader reader(record);
   const bool deletes_row = row.is_deleted || is_in_deleted_range;
   if (reader.get_delete_version() > version_) cover_row(row, reader.get_delete_version());
+  if (!row.cells.empty()) check_backdated_deletion(reader.get_delete_version());
   for (Cell stored; reader.read_cell(stored);) {
-    if (has_explicit_timestamp(stored) && row.extended_lists.contains(stored.attribute_id))
-      check_addition_order(decode_addition_version(stored.element_key));
+    if (is_explicit_version(stored.version)) add_backdated_cell(row, stored);
     if (stored.version <= version_) continue;
     has_higher_version_ |= deletes_row;
     if (deletes_row && !stored.is_tombstone) record_override(stored.version);
@@ -204,29 +221,50 @@ void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range,
 }
 
 void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
-  const auto find_equal_cells = [&stored](std::span<WrittenCell> sorted_cells, auto is_before) {
-    const auto [first, last] = std::equal_range(sorted_cells.begin(), sorted_cells.end(), stored, is_before);
-    return std::span(first, last);
-  };
-  std::span<WrittenCell> cells = find_equal_cells(
-      row.cells, [](const Cell& left, const Cell& right) { return left.attribute_id < right.attribute_id; });
+  std::span<WrittenCell> cells = find_equal_cells(row.cells, stored, has_lower_attribute_id);
   if (cells.empty()) return;
   has_higher_version_ = true;
+  const bool replaces_collection = !cells.front().is_element && cells.front().is_tombstone;
+  const bool is_tied = !is_conditional_ && !is_ballot_version(stored.version) &&
+                       stored.version.clock_micros == version_.clock_micros && replaces_collection;
   if (stored.is_element) {
     if (!cells.front().is_element && !cells.front().is_tombstone) return check_index_shift(row, stored);
-    if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
     if (is_added_at(stored, stored.version) && row.extended_lists.contains(stored.attribute_id))
       check_addition_order(stored.version);
-    cells = find_equal_cells(cells, has_lower_key);
+    cells = find_equal_cells(cells, stored, has_lower_key);
+    const bool is_repeated = is_tied && !cells.empty() && is_same_change(stored, cells.front());
+    if (replaces_collection && !stored.is_tombstone && !is_repeated) record_override(stored.version);
   }
   for (WrittenCell& written : cells) {
     written.cover_micros = std::min(written.cover_micros, stored.version.clock_micros);
+    written.has_higher_element |= stored.is_element;
     if (is_same_change(stored, written)) continue;
+    if (is_tied && written.is_element && !stored.is_element) {
+      written.is_below_tied_assignment = true;
+      continue;
+    }
     // The tombstone of an overwritten collection has the previous version, whose writer_id is another loop's.
     const bool has_wrong_writer =
         written.is_element && !stored.is_element && !is_conditional_ && !is_ballot_version(stored.version);
     record_override(has_wrong_writer ? Version{stored.version.clock_micros} : stored.version);
   }
+}
+
+void ConflictDetector::add_backdated_cell(WrittenRow& row, const Cell& stored) {
+  const std::span<WrittenCell> cells = find_equal_cells(row.cells, stored, has_lower_attribute_id);
+  if (cells.empty()) return;
+  if (stored.is_tombstone) return check_backdated_deletion(stored.version);
+  if (!stored.is_element) return;
+  if (row.extended_lists.contains(stored.attribute_id)) {
+    check_addition_order(decode_addition_version(stored.element_key));
+  } else if (!cells.front().is_element && !cells.front().is_tombstone &&
+             is_prepended_after(stored.element_key, version_)) {
+    record_override(decode_addition_version(stored.element_key));
+  }
+}
+
+void ConflictDetector::check_backdated_deletion(const Version& version) {
+  has_concurrent_write_ |= is_explicit_version(version) && version.clock_micros >= min_backdated_micros_;
 }
 
 void ConflictDetector::check_addition_order(const Version& version) {

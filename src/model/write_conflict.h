@@ -41,6 +41,9 @@ class ConflictDetector {
   ConflictDetector(const ConflictDetector&) = delete;
   ConflictDetector& operator=(const ConflictDetector&) = delete;
 
+  // Makes each deletion or assignment with an explicit timestamp of at least `min_micros` a concurrent write.
+  void count_backdated_deletions(ClockMicros min_micros) { min_backdated_micros_ = min_micros; }
+
   // The rows that the mutation writes or deletes, ordered by their starts. They may overlap.
   [[nodiscard]] std::vector<ClusteringRange> list_row_ranges() const;
 
@@ -72,6 +75,10 @@ class ConflictDetector {
 
   struct WrittenCell : Cell {
     ClockMicros cover_micros = kNeverMicros;  // Of the first higher version.
+    // Of an element: an assignment with the mutation's timestamp has replaced its collection. That differs from the
+    // mutation unless it has stored the element too, as another attempt does.
+    bool is_below_tied_assignment = false;
+    bool has_higher_element = false;
   };
   struct ElementMove {
     Version tombstone_version;  // At the assigned key.
@@ -92,6 +99,9 @@ class ConflictDetector {
   void add_stored_range(std::string_view start, std::string_view end, const Version& version);
   void add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record);
   void add_stored_cell(WrittenRow& row, const Cell& stored);
+  // Takes a cell with an explicit timestamp, whose request may have a higher version than the mutation.
+  void add_backdated_cell(WrittenRow& row, const Cell& stored);
+  void check_backdated_deletion(const Version& version);
   // Takes the version of a request that has added to one of the extended_lists.
   void check_addition_order(const Version& version);
   // Takes a later element of a list whose indexes the mutation uses.
@@ -104,6 +114,7 @@ class ConflictDetector {
   Version version_;
   ClockMicros max_micros_;
   SendOrder is_sent_later_;
+  ClockMicros min_backdated_micros_ = kNeverMicros;
   bool is_conditional_ = false;
   bool deletes_partition_ = false;
   bool changes_one_cell_ = false;

@@ -80,6 +80,7 @@ class ConditionalExecution final : public Execution {
     TIDEMARK_CHECK(schema != nullptr, "a conditional request with {} statements has no write", statements_.size());
     attempt_ = std::make_unique<Attempt>(*this, *schema);
     Attempt& attempt = *attempt_;
+    if (context_.database.has_ttl_starts()) attempt.mutations.set_ttl_start(start_version_.clock_micros);
     co_await work_.run_computation(uses_worker_, [&] { build_operation(attempt); });
     const Evaluator& evaluator = attempt.evaluator;
     if (!uses_worker_)
@@ -211,7 +212,8 @@ class ConditionalExecution final : public Execution {
     batch::Part part{get_partition_shard(attempt.partition_key), attempt.mutation};
     stamp_mutation(part.mutation, start_version_);
     co_return co_await await_callback<bool>([&](auto on_done) {
-      context_.database.rule_out_overwrites(std::move(part), replication::ReadLevel::kStrong, std::move(on_done));
+      context_.database.rule_out_overwrites(std::move(part), replication::ReadLevel::kStrong,
+                                            /*min_backdated_micros=*/UINT64_MAX, std::move(on_done));
     });
   }
 

@@ -178,6 +178,7 @@ void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_sche
       partition.has_explicit_timestamps = true;
       partition.builder.set_timestamp(timestamp_micros);
     }
+    if (ttl_start_micros_ && write.ttl_seconds != 0) partition.builder.set_ttl_start(*ttl_start_micros_);
     deletes_rows ? add_deletion(write, partition) : add_rows(write, partition);
     update_size(partition);
   }
@@ -211,11 +212,12 @@ ValueList MutationSet::evaluate_json_columns(const WritePlan& plan) {
 uint32_t MutationSet::evaluate_ttl(const WritePlan& plan, const TableSchema* later_schema) {
   const Value value = plan.ttl ? evaluator_.evaluate_expression(*plan.ttl) : Value::make_unset();
   if (value.is_unset()) {
-    if (later_schema != nullptr && later_schema->default_ttl_seconds != plan.schema->default_ttl_seconds &&
-        plan.kind != WriteKind::kDelete) {
+    const TableSchema& table = *plan.schema;
+    if (plan.kind == WriteKind::kDelete) return table.default_ttl_seconds;
+    if (later_schema != nullptr && later_schema->default_ttl_seconds != table.default_ttl_seconds)
       evaluator_.record_error(make_changed_write_error());
-    }
-    return plan.schema->default_ttl_seconds;
+    default_ttl_change_micros_ = std::max(default_ttl_change_micros_, table.default_ttl_change_micros);
+    return table.default_ttl_seconds;
   }
   const auto ttl_seconds = decode_number<int32_t>(value.bytes);
   if (ttl_seconds < 0)

@@ -47,6 +47,8 @@ class MutationSet {
   MutationSet(Evaluator& evaluator, ListRows& list_rows) : evaluator_(evaluator), list_rows_(list_rows) {}
 
   void set_versions(const PlainWriteVersions& versions) { versions_ = versions; }
+  // For a conditional write, whose version is that of its decision.
+  void set_ttl_start(ClockMicros start_micros) { ttl_start_micros_ = start_micros; }
 
   // Uses evaluator.values. `later_schema` is set for the repetition of a write whose table has changed: an INSERT JSON
   // also assigns the added columns, and a write that uses a changed default TTL fails.
@@ -63,6 +65,8 @@ class MutationSet {
              return partition.has_prepended_element || !partition.appended_lists.empty();
            });
   }
+  // The latest change of a default TTL that the mutations use, or zero.
+  [[nodiscard]] ClockMicros get_default_ttl_change_micros() const { return default_ttl_change_micros_; }
   [[nodiscard]] uint64_t get_column_mask() const { return column_mask_; }
   [[nodiscard]] const ListAccesses& get_list_accesses() const { return list_accesses_; }
   // Returns accesses of `kind` that cover all written rows, and for a conditional write the static row.
@@ -103,7 +107,9 @@ class MutationSet {
   ListAccesses list_accesses_;
   ListAccesses row_accesses_;  // Incomplete once its size exceeds kMaxListAccessCount.
   std::optional<PlainWriteVersions> versions_;
+  std::optional<ClockMicros> ttl_start_micros_;
   TimestampUse timestamp_use_;
+  ClockMicros default_ttl_change_micros_ = 0;
   size_t size_bytes_ = 0;
   size_t row_count_ = 0;
   uint64_t column_mask_ = 0;

@@ -1,6 +1,7 @@
 #include "cql/query/row_writer.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "cql/error.h"
@@ -10,11 +11,16 @@
 #include "model/list_element_key.h"
 #include "model/read_request.h"
 #include "model/token.h"
+#include "replication/environment.h"
 
 namespace tidemark::cql {
 namespace {
 
 using OperationKind = ColumnOperation::Kind;
+
+// A write takes effect within this time after its version, or never.
+constexpr auto kMaxEffectDelay =
+    std::chrono::duration_cast<std::chrono::microseconds>(replication::Options{}.closed_timestamp_lag);
 
 uint32_t hash_element(std::string_view value) { return static_cast<uint32_t>(compute_token(value)); }
 
@@ -95,6 +101,7 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
 
 void RowWriter::finish_row() {
   for (const auto& [attribute_id, list] : lists_) {
+    if (partition_.versions && list.has_stored_elements) find_other_updates(partition_.versions->assigned, list);
     for (auto element = list.elements.rbegin(); element != list.elements.rend(); ++element) {
       if (element->state != ElementState::kPrepended) continue;
       partition_.has_prepended_element = true;
@@ -228,6 +235,8 @@ void RowWriter::set_keyed_element(const Column& column, std::string_view key, st
 }
 
 void RowWriter::set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion) {
+  partition_.changes_near_expiry |=
+      !value.is_null() && ttl_seconds_ != 0 && std::chrono::seconds(ttl_seconds_) <= kMaxEffectDelay;
   List* list = read_list(column);
   if (list == nullptr) return;
   add_whole_cell(partition_.index_probe, column);
@@ -240,12 +249,7 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
     return;
   }
   ListElement& element = elements[index];
-  if (partition_.versions) {
-    const Version& version = partition_.versions->assigned;
-    const bool is_assigned_later = element.version > version && is_assigned_element_key(element.key) &&
-                                   !is_updated_assigned_element(element.key, element.value);
-    partition_.addresses_later_element |= is_assigned_later || is_appended_after(element.key, version);
-  }
+  if (partition_.versions) check_list_index(*partition_.versions, *list, index, !value.is_null());
   if (value.is_null()) {
     delete_list_element(column, element.key, /*spares_assigned_key=*/false);
     elements.erase(elements.begin() + index);
@@ -263,6 +267,31 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
     key = make_updated_element_key(assigned_key);
   }
   builder_.set_element(column.attribute_id, key, prefix_scales(value.bytes), ttl_seconds_);
+}
+
+void RowWriter::check_list_index(const PlainWriteVersions& versions, const List& list, size_t index, bool is_update) {
+  const ListElement& element = list.elements[index];
+  const Version& version = versions.assigned;
+  const bool is_assigned_later = element.version > version && is_assigned_element_key(element.key) &&
+                                 !is_updated_assigned_element(element.key, element.value);
+  const auto expires_by = [](ClockMicros micros, const ListElement& stored) {
+    return stored.expiry_micros != 0 && stored.expiry_micros <= micros;
+  };
+  partition_.has_ambiguous_index |=
+      is_assigned_later || is_appended_after(element.key, version) ||
+      std::any_of(list.elements.begin(), list.elements.begin() + static_cast<ptrdiff_t>(index) + 1,
+                  std::bind_front(expires_by, versions.max_expiry_micros));
+  partition_.changes_near_expiry |= is_update && expires_by(version.clock_micros + kMaxEffectDelay.count(), element);
+}
+
+void RowWriter::find_other_updates(const Version& version, const List& list) {
+  for (const ListElement& element : list.elements) {
+    if (element.state == ElementState::kStored && element.version.clock_micros >= version.clock_micros &&
+        !is_appended_after(element.key, Version{version.clock_micros})) {
+      partition_.first_other_update_micros =
+          std::min(partition_.first_other_update_micros, element.version.clock_micros);
+    }
+  }
 }
 
 void RowWriter::add_whole_cell(std::optional<MutationBuilder>& probe, const Column& column) {
@@ -310,7 +339,7 @@ RowWriter::List* RowWriter::read_list(const Column& column) {
     if (cell.attribute_id != column.attribute_id) continue;
     if (partition_.versions && is_prepended_after(cell.element_key, partition_.versions->max_visible)) continue;
     if (clustering_scales_ != nullptr) take_scales(cell.value);
-    stored.push_back({ElementState::kStored, cell.value, cell.element_key, cell.version});
+    stored.push_back({ElementState::kStored, cell.value, cell.element_key, cell.version, cell.expiry_micros});
   }
   const auto is_appended = [](const ListElement& element) { return element.state == ElementState::kAppended; };
   list.elements.insert(std::find_if(list.elements.begin(), list.elements.end(), is_appended), stored.begin(),

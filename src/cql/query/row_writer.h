@@ -29,6 +29,8 @@ struct PlainWriteVersions {
   Version assigned;
   // A list edit ignores the elements that a higher version has prepended. Exceeds `assigned` for a late write.
   Version max_visible;
+  // Lists are read at `assigned`. The client of a late write may have seen the expiries up to this time.
+  ClockMicros max_expiry_micros = 0;
   IncrementId increment_id;
 };
 
@@ -50,7 +52,13 @@ struct PartitionWrite {
   // A removal by value deletes an assigned element whose value was updated in place. A repetition of the assignment
   // would store another value under that key.
   bool removes_updated_element = false;
-  bool addresses_later_element = false;  // An index resolves to an element that was added above versions->assigned.
+  // An index resolves to an element that was added above versions->assigned, or is shifted by a later expiry.
+  bool has_ambiguous_index = false;
+  // An update by index replaces or sets an expiry that can pass before the write takes effect. That shifts indexes.
+  bool changes_near_expiry = false;
+  // The lowest clock reading, from that of versions->assigned on, of a list element that the mutation does not update
+  // and that another attempt of it may have updated.
+  ClockMicros first_other_update_micros = UINT64_MAX;
   std::optional<MutationBuilder> read_lists;  // Sets a whole cell for each list that the mutation reads.
 };
 
@@ -88,6 +96,7 @@ class RowWriter {
     std::string_view value;
     std::string_view key;  // Empty for an added element.
     Version version;       // Of the stored cell.
+    ClockMicros expiry_micros = 0;
   };
 
   struct List {
@@ -108,6 +117,9 @@ class RowWriter {
   void delete_keyed_element(const Column& column, std::string_view key);
   void set_keyed_element(const Column& column, std::string_view key, std::string_view value);
   void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
+  // Sets the members of partition_ that decide whether a plain write may change the element at `index`.
+  void check_list_index(const PlainWriteVersions& versions, const List& list, size_t index, bool is_update);
+  void find_other_updates(const Version& version, const List& list);
   // `spares_assigned_key` keeps the value that a concurrent repetition of the list's assignment gives the element.
   void delete_list_element(const Column& column, std::string_view element_key, bool spares_assigned_key);
   void add_whole_cell(std::optional<MutationBuilder>& probe, const Column& column);

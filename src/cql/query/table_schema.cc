@@ -84,6 +84,7 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
       .keyspace_id = table.keyspace_id(),
       .history_retention_seconds = keyspace.options().history_retention_seconds(),
       .default_ttl_seconds = table.options().default_ttl_seconds(),
+      .default_ttl_change_micros = table.default_ttl_change_micros(),
       .generation_start_micros = catalog::find_generation_start(table).value_or(0),
       .is_truncated = table.generation_start().is_truncation(),
       .is_in_backfill_mode = table.options().keeps_tombstones(),

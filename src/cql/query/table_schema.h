@@ -58,8 +58,9 @@ struct TableSchema {
   uint64_t keyspace_id = 0;
   uint32_t history_retention_seconds = 0;
   uint32_t default_ttl_seconds = 0;
-  ClockMicros generation_start_micros = 0;  // Of the creation or the last truncation; zero if it was not recorded.
-  bool is_truncated = false;                // A truncation began the generation.
+  ClockMicros default_ttl_change_micros = 0;  // An attempt with a version up to this one may have used another default.
+  ClockMicros generation_start_micros = 0;    // Of the creation or the last truncation; zero if it was not recorded.
+  bool is_truncated = false;                  // A truncation began the generation.
   bool is_virtual = false;
   bool is_in_backfill_mode = false;  // It takes explicit timestamps of any age.
   ConversionRules conversion_rules = ConversionRules::kFormat1;

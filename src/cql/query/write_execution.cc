@@ -10,6 +10,7 @@
 #include "cql/query/execution.h"
 #include "cql/query/mutation_set.h"
 #include "cql/query/outcome_error.h"
+#include "model/explicit_timestamp.h"
 #include "model/mutation_extensions.h"
 #include "model/read_request.h"
 #include "model/read_result.h"
@@ -44,8 +45,10 @@ size_t estimate_held_bytes(MutationSet& mutations) {
   return mutations.get_row_count() > 1 && size_bytes >= kMinHeldBytes ? size_bytes : mutations.get_size_bytes();
 }
 
-// Removals by value commute with each other, and so do updates by index.
-uint32_t find_commutation_class(const ListAccesses& list_accesses) {
+// Removals by value commute with each other, and so do updates by index that shift no index through an expiry.
+uint32_t find_commutation_class(MutationSet& mutations) {
+  if (std::ranges::any_of(mutations.get_partitions(), &PartitionWrite::changes_near_expiry)) return 0;
+  const ListAccesses& list_accesses = mutations.get_list_accesses();
   for (const ListAccess::Kind kind : {ListAccess::Kind::kRemovalByValue, ListAccess::Kind::kUpdateByIndex}) {
     if (!list_accesses.empty() &&
         std::ranges::all_of(list_accesses, [kind](const ListAccess& access) { return access.kind == kind; }))
@@ -132,9 +135,15 @@ class WriteExecution final : public Execution {
         co_return make_outcome_error(consistency_, Outcome::kOverloaded);
       // Lists are read after the version lead, in which the timely writes with lower versions replicate or reserve.
       if (!list_rows_.empty()) co_await sleep_until_age(std::min<Duration>(get_version_lead(), kReplicationWait));
+      const uint32_t commutation_class = find_commutation_class(evaluation_->mutations);
       TIDEMARK_CO_RETURN_IF_ERROR(co_await reserve_cells());
       TIDEMARK_CO_RETURN_IF_ERROR(co_await resolve_list_edits());
       TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
+      // The higher updates by index must see this one after all.
+      if (find_commutation_class(evaluation_->mutations) != commutation_class) {
+        reserved_stores_.clear();
+        TIDEMARK_CO_RETURN_IF_ERROR(co_await reserve_cells());
+      }
     }
     if (evaluation_->mutations.get_timestamp_use().has_explicit) [[unlikely]] {
       TIDEMARK_CO_RETURN_IF_ERROR(co_await check_explicit_timestamps());
@@ -214,6 +223,7 @@ class WriteExecution final : public Execution {
     // A late write may have started after any element that was visible at its arrival.
     evaluation.mutations.set_versions(
         {assigned_.version, assigned_.is_certain() ? assigned_.version : Version{assigned_.max_visible_micros + 1},
+         assigned_.is_certain() ? 0 : assigned_.arrival_micros,
          request_id_.value_or(make_increment_id(assigned_.version))});
     visit_writes([&](const BoundStatement& bound, const WritePlan& write, WriteInputs& inputs) {
       if (!evaluator.get_status().ok()) return;
@@ -262,6 +272,11 @@ class WriteExecution final : public Execution {
   absl::Status check_evaluation() {
     if (work_.is_expired()) return make_expiry_error();
     if (!evaluation_->evaluator.get_status().ok()) return handle_error(evaluation_->evaluator.get_status());
+    if (precedes_default_ttl()) [[unlikely]] {
+      return make_timeout_error(
+          "The write was not executed: it precedes a change of its table's default_time_to_live. An earlier attempt "
+          "may have taken effect; execute it again");
+    }
     // A restore to a time before the removal would show only the other writes.
     if (evaluation_->has_discarded_history && is_logged_ && !is_batch_committed_ && !get_partitions().empty())
       return make_timeout_error("The batch precedes a TRUNCATE of one of its tables, and was not executed");
@@ -271,6 +286,16 @@ class WriteExecution final : public Execution {
           "The write precedes a TRUNCATE that is dated in the future. If this persists, truncate the table again");
     }
     return absl::OkStatus();
+  }
+
+  // Whether another attempt may have been acknowledged with the previous default TTL. A change that is dated in the
+  // future is from before a recovery that has set the cluster time back.
+  [[nodiscard]] bool precedes_default_ttl() const {
+    const ClockMicros change_micros = evaluation_->mutations.get_default_ttl_change_micros();
+    if (assigned_.version.clock_micros > change_micros) return false;
+    const ClockMicros latest_micros = read_latest_micros();
+    return assigned_.version.clock_micros <= latest_micros &&
+           change_micros <= latest_micros + clock::kMaxTimestampLead / std::chrono::microseconds(1);
   }
 
   [[nodiscard]] ListAccesses list_accesses() const {
@@ -317,8 +342,7 @@ class WriteExecution final : public Execution {
   }
 
   Coroutine<absl::Status> reserve_cells() {
-    serial::ReservationRequest request{assigned_.version,
-                                       find_commutation_class(evaluation_->mutations.get_list_accesses())};
+    serial::ReservationRequest request{assigned_.version, find_commutation_class(evaluation_->mutations)};
     for (const PartitionWrite& partition : get_partitions()) {
       if (!reserved_stores_.contains(partition.store_name))
         request.partitions.push_back(find_used_cells(partition, assigned_.version));
@@ -362,7 +386,7 @@ class WriteExecution final : public Execution {
           TIDEMARK_CO_RETURN_IF_ERROR(co_await check_list_indexes(/*concurrent_micros=*/0));
         co_return status;
       }
-      if (std::ranges::any_of(get_partitions(), &PartitionWrite::addresses_later_element))
+      if (std::ranges::any_of(get_partitions(), &PartitionWrite::has_ambiguous_index))
         co_return describe_timeout(Effect::kNone);
       if (!is_first_read || std::ranges::none_of(get_partitions(), &PartitionWrite::removes_updated_element)) break;
       co_await sleep_until_age(kReplicationWait);
@@ -415,10 +439,20 @@ class WriteExecution final : public Execution {
       if (!partition.index_probe) continue;
       context_.database.rule_out_overwrites(
           finish_part(partition, *partition.index_probe, max_concurrent_version), list_read_level_,
+          find_min_backdated_micros(partition),
           operations_.make_callback([&](bool is_unchanged) { are_unchanged &= is_unchanged; }));
     }
     co_await operations_.wait_for_all();
     co_return are_unchanged ? absl::OkStatus() : describe_timeout(Effect::kNone);
+  }
+
+  // A deletion or assignment with an explicit timestamp does not show when it was sent, so it may have shifted the
+  // elements after another attempt. Returns the lowest such timestamp that makes this attempt fail.
+  [[nodiscard]] ClockMicros find_min_backdated_micros(const PartitionWrite& partition) const {
+    const ClockMicros version_micros = assigned_.version.clock_micros;
+    if (partition.first_other_update_micros == version_micros) return 0;  // The backfill mode accepts any.
+    if (assigned_.is_certain() && partition.first_other_update_micros == UINT64_MAX) return UINT64_MAX;
+    return version_micros - kMaxBackdating.count();
   }
 
   [[nodiscard]] std::vector<CellRange> select_list_cells(const StoreName& store_name) const {
@@ -437,7 +471,8 @@ class WriteExecution final : public Execution {
     return static_cast<uint32_t>(context_.memory.limits.max_row_bytes / list_rows_.size());
   }
 
-  // `list_cells` caches the results of select_list_cells.
+  // Reads at the version, so that all attempts see the same expiries. A cell is purged only after its expiry is closed,
+  // which also refuses the write. `list_cells` caches the results of select_list_cells.
   [[nodiscard]] std::string make_list_read(const ListRowKey& key,
                                            std::map<StoreName, std::vector<CellRange>>& list_cells) const {
     const bool is_static = !key.clustering_key;
@@ -449,7 +484,7 @@ class WriteExecution final : public Execution {
                               .returns_static_only_rows = is_static,
                               .cell_ranges = list_cells[key.store_name],
                               .row_cost_limit = get_list_row_limit(),
-                              .now_micros = assigned_.arrival_micros};
+                              .now_micros = assigned_.version.clock_micros};
     return encode_read_request(request);
   }
 

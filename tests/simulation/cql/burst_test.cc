@@ -1,47 +1,18 @@
 // K133. One client writes one row through three nodes, which have no fault and never stall.
-#include <gmock/gmock.h>
-#include <spdlog/spdlog.h>
-
-#include "cql/types/wire.h"
-#include "simulation/cql/catalog_changes.h"
-#include "simulation/scenario.h"
-#include "simulation/schedule_keeper.h"
+#include "simulation/cql/scripted_calls.h"
 
 namespace tidemark::simulation::application {
 namespace {
 
 using namespace std::chrono_literals;
 
-class BurstTest : public testing::TestWithParam<uint64_t> {
+class BurstTest : public ScriptedCalls, public testing::WithParamInterface<uint64_t> {
  protected:
   static constexpr int kWriteCount = 6000;
 
-  void SetUp() override {
-    spdlog::set_level(spdlog::level::off);
-    cluster_.network.set_round_trips({200us, 200us, 200us});
-    for (const auto& node : cluster_.nodes) node->format_gate.advance_format(format::kNewestFormat);
-    cluster_.start_nodes();
-    check_convergence(cluster_);
-    create_catalog(workload_);
-    simulator_.run_for(15s);  // Until the version lead has settled.
-    ASSERT_EQ(workload_.activity_count, 0);
-    ASSERT_TRUE(client_.is_connected_to_all());
-    table_name_ = workload_.history.tables.front().get_qualified_name();
-    while (!is_in_used_shard(cql::encode_number<int32_t>(key_))) ++key_;
-  }
+  BurstTest() : ScriptedCalls(GetParam()) {}
 
-  const Call& start_call(int node_index, std::string text) {
-    Call& call = calls_.emplace_back();
-    call.request = {.statements = {{std::move(text)}}, .consistency = Consistency::kQuorum};
-    ++running_count_;
-    client_.start_call(call, client_.find_connection(static_cast<NodeId>(node_index + 1)),
-                       [this] { --running_count_; });
-    return call;
-  }
-
-  void wait_for_calls() {
-    ASSERT_TRUE(simulator_.run_until([this] { return running_count_ == 0; }, 15s));
-  }
+  void SetUp() override { start_cluster({200us, 200us, 200us}); }
 
   // Holds back the requests to node 1 for `stall_duration`, three times. The last write goes to node 3, and so
   // overtakes them. Returns the number of refusals.
@@ -70,19 +41,6 @@ class BurstTest : public testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(read.find_result() != nullptr && read.find_result()->rows == expected_rows) << read.describe_call();
     return refusal_count;
   }
-
- private:
-  std::deque<Call> calls_;
-  size_t running_count_ = 0;
-  Simulator simulator_{GetParam()};
-  Cluster cluster_{simulator_,
-                   {.node_count = kReplicaCount, .shard_count = kUsedShardCount, .node = {.has_database = false}}};
-  ScheduleKeeper schedule_keeper_{cluster_};
-  ServerDirectory servers_{cluster_, /*is_authentication_enabled=*/false};
-  Workload workload_{servers_, {}};
-  Client& client_ = workload_.get_administrator();
-  std::string table_name_;
-  int key_ = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BurstTest, testing::Values(1, 2, 3));

@@ -74,7 +74,8 @@ class QueryHarness : public Scheduler,
                           Callback<serial::SerialResult> on_done) override {
     on_done({replication::Outcome::kUnavailable});
   }
-  void rule_out_overwrites(batch::Part /*part*/, replication::ReadLevel /*level*/, Callback<bool> on_done) override {
+  void rule_out_overwrites(batch::Part /*part*/, replication::ReadLevel /*level*/, ClockMicros /*min_backdated_micros*/,
+                           Callback<bool> on_done) override {
     on_done(true);
   }
   void rule_out_store_writes(const StoreName& /*store_name*/, ClockMicros /*start_micros*/,

@@ -1,0 +1,229 @@
+// The result of a statement must not depend on when its attempts run.
+#include <absl/strings/str_replace.h>
+
+#include "simulation/cql/scripted_calls.h"
+
+namespace tidemark::simulation::application {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr int kEast = 0;
+constexpr int kWest = 1;
+constexpr int kEurope = 2;
+
+class DelayedStatementTest : public ScriptedCalls {
+ protected:
+  DelayedStatementTest() : ScriptedCalls(/*seed=*/1) {}
+
+  void SetUp() override { start_cluster({60ms, 80ms, 140ms}); }
+
+  // Replaces {table}, {key}, {row} and {past}, which is one second ago. The request is stamped now.
+  Request make_request(const std::string& text) {
+    const auto now_micros = static_cast<int64_t>(simulator_.read_wall_clock({}));
+    const std::string statement = absl::StrReplaceAll(text, {{"{table}", table_name_},
+                                                             {"{row}", fmt::format("k = {} AND c = 0", key_)},
+                                                             {"{key}", std::to_string(key_)},
+                                                             {"{past}", std::to_string(now_micros - 1'000'000)}});
+    return {.statements = {{statement}}, .consistency = Consistency::kQuorum, .timestamp_micros = now_micros};
+  }
+
+  // The batch also writes another partition, so that it needs intents.
+  Request make_logged_batch(const std::string& text) {
+    Request request = make_request(text);
+    request.batch_type = BatchType::kLogged;
+    request.statements.push_back({fmt::format("UPDATE {} SET a = 1 WHERE k = {} AND c = 0",
+                                              workload_.history.tables.back().get_qualified_name(), key_)});
+    return request;
+  }
+
+  const Call& run_attempt(int node_index, const Request& request) {
+    const Call& call = start_call(node_index, request);
+    simulator_.run_until([&call] { return call.end_time != kNever; }, 15s);
+    return call;
+  }
+
+  Request execute_request(const Request& request, int node_index = kEast) {
+    const Call& call = run_attempt(node_index, request);
+    EXPECT_EQ(call.get_outcome(), Outcome::kSuccess) << call.describe_call();
+    return request;
+  }
+
+  Request execute_statement(const std::string& text, int node_index = kEast) {
+    return execute_request(make_request(text), node_index);
+  }
+
+  Value read_column(const std::string& name) {
+    const Call& call = run_attempt(kEast, make_request("SELECT " + name + " FROM {table} WHERE {row}"));
+    const Response* result = call.find_result();
+    EXPECT_NE(result, nullptr) << call.describe_call();
+    return result == nullptr || result->rows.empty() ? Value() : result->rows.front().at(name);
+  }
+
+  void run_until_time(Duration time) { simulator_.run_for(time - simulator_.get_time()); }
+
+  // Stores [1, 2, 3], and returns the start time of the first write that finds the 1 expired.
+  Duration store_expiring_list() {
+    const Duration start_time = simulator_.get_time();
+    execute_statement("UPDATE {table} USING TTL 2 SET l = l + [1] WHERE {row}");
+    execute_statement("UPDATE {table} SET l = l + [2, 3] WHERE {row}");
+    return start_time + 2s;
+  }
+
+  // Stores [1, 2, 3, 4, 5], of which a deletion at {past} removes the first two for the next second.
+  void store_list_of_two_ages() {
+    execute_statement("UPDATE {table} SET l = l + [1, 2] WHERE {row}");
+    simulator_.run_for(2s);
+    execute_statement("UPDATE {table} SET l = l + [3, 4, 5] WHERE {row}");
+  }
+
+  void pause_node(int node_index, Duration duration) {
+    Node& node = *cluster_.nodes[node_index];
+    node.set_paused(true);
+    simulator_.schedule_event(duration, [&node] { node.set_paused(false); });
+  }
+};
+
+// F5
+TEST_F(DelayedStatementTest, RepeatedUpdateByIndexSparesElementAfterExpiry) {
+  const Duration expiry_time = store_expiring_list();
+  const Request update = execute_statement("UPDATE {table} SET l[1] = 9 WHERE {row}");
+  run_until_time(expiry_time + 500ms);
+  run_attempt(kWest, update);
+  EXPECT_THAT(read_column("l"), ElementsAre(9, 3));
+}
+
+TEST_F(DelayedStatementTest, RepeatedUpdateByIndexSparesElementAfterOwnExpiry) {
+  execute_statement("UPDATE {table} SET l = [1, 2, 3] WHERE {row}");
+  const Request update = execute_statement("UPDATE {table} USING TTL 1 SET l[0] = 9 WHERE {row}");
+  simulator_.run_for(1500ms);
+  run_attempt(kWest, update);
+  EXPECT_THAT(read_column("l"), ElementsAre(2, 3));
+}
+
+TEST_F(DelayedStatementTest, LateUpdateByIndexIsRefusedOnlyIfExpiryShiftsIt) {
+  execute_statement("UPDATE {table} SET l = [0] WHERE {row}");
+  const Duration expiry_time = store_expiring_list();
+  const Request first_update = make_request("UPDATE {table} SET l[0] = 8 WHERE {row}");
+  simulator_.run_for(1ms);
+  const Request second_update = make_request("UPDATE {table} SET l[1] = 9 WHERE {row}");
+  run_until_time(expiry_time + 500ms);
+  execute_request(first_update);
+  EXPECT_EQ(run_attempt(kEast, second_update).get_outcome(), Outcome::kRefused);
+  EXPECT_THAT(read_column("l"), ElementsAre(8, 2, 3));
+}
+
+// K1140
+TEST_F(DelayedStatementTest, UpdateByIndexSeesLowerOneThatRemovesExpiry) {
+  run_until_time(store_expiring_list() - 10ms);
+  const Call& lower = start_call(kEurope, make_request("UPDATE {table} SET l[0] = 7 WHERE {row}"));
+  simulator_.run_for(100ms);
+  execute_statement("UPDATE {table} SET l[1] = 8 WHERE {row}");
+  wait_for_calls();
+  EXPECT_EQ(read_column("l"), (lower.find_result() != nullptr ? Value{7, 8, 3} : Value{2, 8}));
+}
+
+// F6
+TEST_F(DelayedStatementTest, RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend) {
+  execute_statement("UPDATE {table} SET l = [1, 2, 3] WHERE {row}");
+  simulator_.run_for(2s);
+  const Request update = execute_statement("UPDATE {table} SET l[1] = 9 WHERE {row}");
+  execute_statement("UPDATE {table} USING TIMESTAMP {past} SET l = [0] + l WHERE {row}");
+  run_attempt(kWest, update);
+  EXPECT_THAT(read_column("l"), ElementsAre(0, 1, 9, 3));
+}
+
+class BackdatedDeletionTest : public DelayedStatementTest, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Statements, BackdatedDeletionTest,
+                         testing::Values("DELETE l FROM {table} USING TIMESTAMP {past} WHERE {row}",
+                                         "DELETE FROM {table} USING TIMESTAMP {past} WHERE {row}",
+                                         "DELETE FROM {table} USING TIMESTAMP {past} WHERE k = {key} AND c < 2",
+                                         "DELETE FROM {table} USING TIMESTAMP {past} WHERE k = {key}",
+                                         "UPDATE {table} USING TIMESTAMP {past} SET l = [] WHERE {row}"));
+
+TEST_P(BackdatedDeletionTest, RepeatedUpdateByIndexSparesElement) {
+  store_list_of_two_ages();
+  const Request update = execute_statement("UPDATE {table} SET l[2] = 9 WHERE {row}");
+  execute_statement(GetParam());
+  run_attempt(kWest, update);
+  EXPECT_THAT(read_column("l"), ElementsAre(9, 4, 5));
+}
+
+TEST_P(BackdatedDeletionTest, PausedTimelyAttemptSparesElement) {
+  store_list_of_two_ages();
+  const Request deletion = make_request(GetParam());
+  const Request update = make_request("UPDATE {table} SET l[2] = 9 WHERE {row}");
+  start_call(kEurope, update);
+  simulator_.run_for(5ms);
+  pause_node(kEurope, 3s);
+  execute_request(update);
+  execute_statement(deletion.statements.front().text);
+  wait_for_calls();
+  EXPECT_THAT(read_column("l"), ElementsAre(9, 4, 5));
+}
+
+TEST_P(BackdatedDeletionTest, LaterUpdateByIndexSucceeds) {
+  store_list_of_two_ages();
+  execute_statement(GetParam());
+  execute_statement("UPDATE {table} SET l[2] = 9 WHERE {row}");
+  EXPECT_THAT(read_column("l"), ElementsAre(3, 4, 9));
+}
+
+// F7
+TEST_F(DelayedStatementTest, RepeatedWriteDoesNotGetLaterDefaultTtl) {
+  const Request write = make_request("UPDATE {table} SET a = 1 WHERE {row}");
+  const Request write_with_ttl = make_request("UPDATE {table} USING TTL 0 SET b = 2 WHERE {row}");
+  simulator_.run_for(200ms);
+  execute_request(write);
+  execute_statement("ALTER TABLE {table} WITH default_time_to_live = 4");
+  for (const int node_index : {kEast, kWest, kEurope}) {
+    EXPECT_THAT(run_attempt(node_index, write).describe_call(), HasSubstr("default_time_to_live"));
+  }
+  execute_request(write_with_ttl);
+  execute_statement("UPDATE {table} SET l = [3] WHERE {row}");
+  simulator_.run_for(5s);
+  EXPECT_THAT(read_column("a"), ElementsAre(1));
+  EXPECT_THAT(read_column("b"), ElementsAre(2));
+  EXPECT_THAT(read_column("l"), ElementsAre());
+}
+
+// F76
+TEST_F(DelayedStatementTest, TtlOfConditionalWriteCountsFromTimestamp) {
+  const Duration start_time = simulator_.get_time();
+  const Request insert = make_request("INSERT INTO {table} (k, c, a) VALUES ({key}, 0, 1) IF NOT EXISTS USING TTL 2");
+  simulator_.run_for(1s);
+  execute_request(insert);
+  EXPECT_THAT(read_column("a"), ElementsAre(1));
+  run_until_time(start_time + 2300ms);
+  EXPECT_THAT(read_column("c"), ElementsAre());
+}
+
+TEST_F(DelayedStatementTest, ConditionalWriteThatOutlastsItsTtlDeletesCell) {
+  execute_statement("INSERT INTO {table} (k, c, a, b) VALUES ({key}, 0, 1, 1)");
+  const Request update = make_request("UPDATE {table} USING TTL 1 SET a = 2 WHERE {row} IF a = 1");
+  simulator_.run_for(1200ms);
+  execute_request(update);
+  simulator_.run_for(100ms);
+  EXPECT_THAT(read_column("a"), ElementsAre());
+  EXPECT_THAT(read_column("b"), ElementsAre(1));
+}
+
+// F68
+TEST_F(DelayedStatementTest, RepeatedAssignmentOfCollectionSucceeds) {
+  const Request batch = execute_request(make_logged_batch("UPDATE {table} SET l = [1, 2] WHERE {row}"));
+  execute_request(batch, kWest);
+  execute_request(batch, kEast);
+  EXPECT_THAT(read_column("l"), ElementsAre(1, 2));
+}
+
+TEST_F(DelayedStatementTest, OtherAssignmentWithEqualTimestampIsRefused) {
+  Request batch = execute_request(make_logged_batch("UPDATE {table} SET l = [] WHERE {row}"));
+  batch.statements.front() = make_request("UPDATE {table} SET l = [1] WHERE {row}").statements.front();
+  EXPECT_EQ(run_attempt(kWest, batch).get_outcome(), Outcome::kRefused);
+}
+
+}  // namespace
+}  // namespace tidemark::simulation::application
