@@ -156,6 +156,12 @@ void handle_prepare(LocalReplica& replica, AcceptorTables& tables, const std::st
       [&replica, &tables, instance_key, prepare, ballot, reply = std::move(reply)](InstanceState state) mutable {
         AcceptorReply promise = cast_vote(replica, state, ballot);
         find_reserved_cells(replica, tables, instance_key, prepare, *promise.mutable_reserved_cells());
+        // An edit whose barrier follows this report finds the promise, and checks the ballot's decision.
+        if (prepare.has_first_removal_micros()) {
+          tables.barriers.report_removals(replica.get_shard_id(), prepare.partition_hash(),
+                                          prepare.first_removal_micros(), replica.get_inherited_barrier_micros(),
+                                          promise);
+        }
         promise.set_accepted_ballot(encode_version(state.accepted_ballot));
         promise.set_decision_version(encode_version(state.accepted_version));
         if (state.accepted_version > state.committed_version &&

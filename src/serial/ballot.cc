@@ -24,15 +24,15 @@ void call_acceptor(const Environment& environment, ShardId shard_id, RegionIndex
       });
 }
 
-void Ballot::run_prepare(std::optional<uint32_t> partition_hash, Callback<PhaseResult> on_done) {
+void Ballot::run_prepare(Prepare prepare, Callback<PhaseResult> on_done) {
   TIDEMARK_CHECK(phase_ == Phase::kNew, "ballot {} prepares in phase={}", version_.clock_micros, to_underlying(phase_));
   phase_ = Phase::kPreparing;
   on_done_ = std::move(on_done);
   open_call_count_ = kReplicaCount;
   Request request;
   request.set_instance_key(instance_key_);
-  request.mutable_prepare()->set_ballot(encode_version(version_));
-  if (partition_hash) request.mutable_prepare()->set_partition_hash(*partition_hash);
+  prepare.set_ballot(encode_version(version_));
+  *request.mutable_prepare() = std::move(prepare);
   const std::shared_ptr<Ballot> handle = get_call_handle();  // A call may end before the next one starts.
   for (RegionIndex region = 0; region < kReplicaCount; ++region) send_request(region, request);
 }
@@ -71,7 +71,10 @@ void Ballot::send_request(RegionIndex region, const Request& request) {
 
 void Ballot::handle_vote(std::optional<Vote> vote) {
   --open_call_count_;
-  if (vote) merge_footprints(reserved_cells_, vote->reply.reserved_cells());
+  if (vote) {
+    merge_footprints(reserved_cells_, vote->reply.reserved_cells());
+    removals_.insert(removals_.end(), vote->reply.removals().begin(), vote->reply.removals().end());
+  }
   if (awaits_third_promise_ && phase_ == Phase::kPreparing) return handle_third_promise(std::move(vote));
   if (vote) {
     promised_micros_ = std::max<ClockMicros>(promised_micros_, vote->reply.promised_micros());

@@ -34,8 +34,8 @@ class Ballot : public std::enable_shared_from_this<Ballot> {
   Ballot(const Environment& environment, ShardId shard_id, std::string instance_key, const Version& version)
       : environment_(environment), shard_id_(shard_id), instance_key_(std::move(instance_key)), version_(version) {}
 
-  // See Prepare for `partition_hash`.
-  void run_prepare(std::optional<uint32_t> partition_hash, Callback<PhaseResult> on_done);
+  // Sets the ballot of `prepare`.
+  void run_prepare(Prepare prepare, Callback<PhaseResult> on_done);
 
   // Has `decision` chosen and committed. The local acceptor votes first, so the nearest peer learns the choice with its
   // own vote, and its commit arrives together with that vote. Call it once, after a successful run_prepare.
@@ -46,6 +46,7 @@ class Ballot : public std::enable_shared_from_this<Ballot> {
   [[nodiscard]] const AcceptorReply& get_latest_promise() const { return latest_promise_; }
   // After run_prepare: what the promises report as reserved.
   [[nodiscard]] const Footprint& get_reserved_cells() const { return reserved_cells_; }
+  [[nodiscard]] const std::vector<AcceptorReply::Removal>& get_removals() const { return removals_; }
   // The clock reading of the highest ballot that an acceptor has reported.
   [[nodiscard]] ClockMicros get_promised_micros() const { return promised_micros_; }
 
@@ -71,6 +72,7 @@ class Ballot : public std::enable_shared_from_this<Ballot> {
   ClockMicros promised_micros_ = version_.clock_micros;
   AcceptorReply latest_promise_;
   Footprint reserved_cells_;
+  std::vector<AcceptorReply::Removal> removals_;
   RegionIndex nearest_peer_ = 0;
   Request accept_request_;
 

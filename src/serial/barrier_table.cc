@@ -11,7 +11,7 @@ namespace {
 
 using replication::PartitionHash;
 
-constexpr size_t kEntryOverheadBytes = 160;
+constexpr size_t kEntryOverheadBytes = 184;
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 // An origin accepts no lower write after this time.
 constexpr Duration kEntryLifetime =
@@ -61,10 +61,12 @@ void BarrierTable::add_barrier(ShardId shard_id, const Barrier& barrier, const F
   const Version version = decode_version(barrier.version());
   for (const Barrier::Partition& partition : barrier.partitions()) {
     Entry entry{version, barrier.is_list_edit(), barrier.commutation_class(),
-                merge_unreserved_footprints(partition, reserved_cells).SerializeAsString()};
+                merge_unreserved_footprints(partition, reserved_cells).SerializeAsString(),
+                ElementHashes(partition.removed_element_hashes().begin(), partition.removed_element_hashes().end())};
     const auto equal = find_entries(entries_, shard_id, partition.hash(), version.clock_micros, version.clock_micros);
     if (std::ranges::any_of(equal, [&entry](const auto& other) { return other.second == entry; })) continue;
-    const size_t size_bytes = kEntryOverheadBytes + entry.footprint.size();
+    const size_t size_bytes =
+        kEntryOverheadBytes + entry.footprint.size() + sizeof(uint32_t) * entry.removed_element_hashes.size();
     used_bytes_ += size_bytes;
     expiries_.push_back(
         {scheduler_.get_time() + kEntryLifetime, size_bytes,
@@ -78,7 +80,9 @@ void BarrierTable::remove_barrier(ShardId shard_id, const Barrier& barrier) {
   for (const Barrier::Partition& partition : barrier.partitions()) {
     for (auto& [key, entry] :
          find_entries(entries_, shard_id, partition.hash(), version.clock_micros, version.clock_micros)) {
-      if (entry.version == version) entry.footprint.clear();
+      if (entry.version != version) continue;
+      entry.footprint.clear();
+      entry.removed_element_hashes.clear();
     }
   }
 }
@@ -89,6 +93,22 @@ void BarrierTable::find_edited_cells(ShardId shard_id, PartitionHash partition, 
     return add_partition_to_footprint(cells);
   for (const auto& [key, entry] : find_entries(entries_, shard_id, partition, ballot_micros)) {
     if (entry.is_list_edit) merge_footprints(cells, parse_footprint(entry.footprint));
+  }
+}
+
+void BarrierTable::report_removals(ShardId shard_id, PartitionHash partition, ClockMicros first_micros,
+                                   ClockMicros inherited_micros, AcceptorReply& reply) const {
+  std::map<uint32_t, ClockMicros> last_micros_by_hash;
+  for (const auto& [key, entry] : find_entries(entries_, shard_id, partition, first_micros)) {
+    for (const uint32_t hash : entry.removed_element_hashes) last_micros_by_hash[hash] = entry.version.clock_micros;
+  }
+  const ClockMicros forgotten_micros = std::max(inherited_micros, forgotten_removal_micros_[to_underlying(shard_id)]);
+  if (forgotten_micros >= first_micros)
+    last_micros_by_hash[kAnyElementHash] = std::max(last_micros_by_hash[kAnyElementHash], forgotten_micros);
+  for (const auto& [hash, version_micros] : last_micros_by_hash) {
+    AcceptorReply::Removal& removal = *reply.add_removals();
+    removal.set_element_hash(hash);
+    removal.set_version_micros(version_micros);
   }
 }
 
@@ -148,6 +168,10 @@ void BarrierTable::remove_old_entries() {
     const auto [shard_id, partition, version_micros] = expiries_.front().entry->first;
     ClockMicros& removed_micros = removed_micros_[to_underlying(shard_id)];
     removed_micros = std::max(removed_micros, version_micros);
+    if (!expiries_.front().entry->second.removed_element_hashes.empty()) {
+      ClockMicros& forgotten_micros = forgotten_removal_micros_[to_underlying(shard_id)];
+      forgotten_micros = std::max(forgotten_micros, version_micros);
+    }
     used_bytes_ -= expiries_.front().size_bytes;
     entries_.erase(expiries_.front().entry);
   }

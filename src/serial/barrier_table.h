@@ -10,6 +10,7 @@
 #include "model/version.h"
 #include "replication/environment.h"
 #include "replication/partition_hash.h"
+#include "serial/element_hashes.h"
 #include "serial/serial.pb.h"
 
 namespace tidemark::serial {
@@ -29,6 +30,10 @@ class BarrierTable final : public replication::BarrierSource {
   void find_edited_cells(ShardId shard_id, replication::PartitionHash partition, ClockMicros ballot_micros,
                          ClockMicros inherited_micros, Footprint& cells) const;
 
+  // Adds the partition's removals from lists with a version of at least `first_micros` to `reply`.
+  void report_removals(ShardId shard_id, replication::PartitionHash partition, ClockMicros first_micros,
+                       ClockMicros inherited_micros, AcceptorReply& reply) const;
+
   [[nodiscard]] std::optional<std::string> find_barriers(ShardId shard_id, std::string_view mutation,
                                                          std::string_view checked_barriers,
                                                          ClockMicros inherited_micros) const override;
@@ -39,6 +44,7 @@ class BarrierTable final : public replication::BarrierSource {
     bool is_list_edit = false;
     uint32_t commutation_class = 0;
     std::string footprint;  // Serialized. Empty once the barrier is removed.
+    ElementHashes removed_element_hashes;
 
     bool operator==(const Entry&) const = default;
   };
@@ -60,6 +66,7 @@ class BarrierTable final : public replication::BarrierSource {
   };
   std::deque<Expiry> expiries_;                            // Ascending.
   std::array<ClockMicros, kShardCount> removed_micros_{};  // By shard: the highest version that has left entries_.
+  std::array<ClockMicros, kShardCount> forgotten_removal_micros_{};  // The same for removals from lists.
   bool is_expiry_scheduled_ = false;
 };
 

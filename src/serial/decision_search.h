@@ -19,6 +19,7 @@ struct PartitionCells {
   Footprint footprint;
   std::optional<Footprint> read_footprint;  // The part that it reads before it writes.
   ClockMicros barrier_micros = 0;           // A ballot whose barrier has refused the write.
+  ElementHashes removed_element_hashes;
 };
 
 struct DecisionSearch {

@@ -135,6 +135,8 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
       Barrier::Partition& partition = *barrier.add_partitions();
       partition.set_hash(replication::hash_partition(cells.store_name, cells.partition_key));
       *partition.add_footprints() = *cells.read_footprint;
+      partition.mutable_removed_element_hashes()->Add(cells.removed_element_hashes.begin(),
+                                                      cells.removed_element_hashes.end());
     }
   }
 

@@ -48,13 +48,16 @@ bool ReservationTable::Entry::conflicts_with(const Reservation& other, bool is_o
 
 AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_id, const Reservation& reservation) {
   const ClockMicros version_micros = reservation.version_micros();
+  const MonotonicTime now = scheduler_.get_time();
   const auto has_conflict = [&](const auto& range, bool is_reader) {
-    return std::any_of(range.first, range.second,
-                       [&](const auto& element) { return element.second.conflicts_with(reservation, is_reader); });
+    return std::any_of(range.first, range.second, [&](const auto& element) {
+      const Entry& other = element.second;
+      return (!is_reader || now < other.lease_end_time) && other.conflicts_with(reservation, is_reader);
+    });
   };
   Entry entry{reservation.commutation_class(),
               std::ranges::any_of(reservation.partitions(), &Reservation::Partition::has_read_footprint),
-              scheduler_.get_time() + kReservationLifetime};
+              now + kReservationLifetime};
   const bool is_blocked = entry.reads_cells && has_conflict(find_versions(entries_, shard_id, 0, version_micros), true);
   const Entries::key_type key{shard_id, version_micros, reservation.id()};
   if (!entries_.contains(key)) {
@@ -72,6 +75,7 @@ AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_
     entries_.emplace(key, std::move(entry));
     schedule_expiry();
   }
+  entries_.at(key).lease_end_time = now + kReservationLease;
   return is_blocked ? AcceptorReply::BLOCKED : AcceptorReply::GRANTED;
 }
 
@@ -91,6 +95,7 @@ void ReservationTable::find_reserved_cells(ShardId shard_id, std::string_view in
                                            Selection selection, Footprint& cells) const {
   for (auto [position, end] = find_versions(entries_, shard_id, 0); position != end; ++position) {
     const auto& [key, entry] = *position;
+    if (scheduler_.get_time() >= entry.lease_end_time) continue;
     if (std::get<1>(key) <= ballot_micros ? !selection.has_lower_writes
                                           : !selection.has_higher_readers || !entry.reads_cells)
       continue;

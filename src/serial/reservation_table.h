@@ -18,7 +18,7 @@ class ReservationTable {
  public:
   ReservationTable(Scheduler& scheduler, size_t budget_bytes) : scheduler_(scheduler), budget_(budget_bytes) {}
 
-  // May be repeated. Adds nothing if the result is OVERLOADED or OVERTAKEN.
+  // May be repeated, which renews the lease. Adds nothing if the result is OVERLOADED or OVERTAKEN.
   AcceptorReply::ReservationState add_reservation(ShardId shard_id, const Reservation& reservation);
   void remove_reservation(ShardId shard_id, const Reservation& release);
   // Removes those whose writes the replica has applied if they ever take effect.
@@ -37,7 +37,8 @@ class ReservationTable {
     uint32_t commutation_class = 0;
     bool reads_cells = false;
     MonotonicTime expiry_time;
-    std::string partitions;  // The sized instance key and the sized Reservation::Partition of each.
+    MonotonicTime lease_end_time;  // See kReservationLease.
+    std::string partitions;        // The sized instance key and the sized Reservation::Partition of each.
     ByteBudget::Charge charge;
 
     // Whether `predicate` holds for a partition with `instance_key`.

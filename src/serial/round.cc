@@ -49,6 +49,11 @@ std::string stamp_with_start_version(const Operation& operation) {
   return mutation;
 }
 
+// The lowest version of a write that `operation` must not undo.
+ClockMicros get_first_later_micros(const Operation& operation) {
+  return get_start_version(operation).clock_micros + get_concurrency_micros(operation) + 1;
+}
+
 // Returns nullopt if all operations are reads.
 std::optional<replication::PartitionHash> find_written_partition(const std::vector<PendingOperation>& operations) {
   for (const PendingOperation& pending : operations) {
@@ -102,7 +107,7 @@ class Round : public std::enable_shared_from_this<Round> {
     first_phase_.add_operation();
     const std::optional<replication::PartitionHash> partition = find_written_partition(input_.operations);
     if (environment_.format_gate.is_active(format::kFormat5)) barrier_partition_ = partition;
-    ballot_->run_prepare(barrier_partition_,
+    ballot_->run_prepare(make_prepare(),
                          [self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
     if (!on_done_) return;
     if (barrier_partition_) return schedule_barrier();
@@ -114,6 +119,19 @@ class Round : public std::enable_shared_from_this<Round> {
       environment_.scheduler.schedule_task(get_barrier_delay(), [self = shared_from_this()] { self->ask_if_idle(); });
     }
     raise_read_floor([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
+  }
+
+  [[nodiscard]] Prepare make_prepare() const {
+    Prepare prepare;
+    if (!barrier_partition_) return prepare;
+    prepare.set_partition_hash(*barrier_partition_);
+    ClockMicros first_micros = UINT64_MAX;
+    for (const PendingOperation& pending : input_.operations) {
+      if (!pending.operation.stored_element_hashes().empty())
+        first_micros = std::min(first_micros, get_first_later_micros(pending.operation));
+    }
+    if (first_micros != UINT64_MAX) prepare.set_first_removal_micros(first_micros);
+    return prepare;
   }
 
   [[nodiscard]] Duration get_time_until_ballot() const {
@@ -385,9 +403,21 @@ class Round : public std::enable_shared_from_this<Round> {
     return mutation;
   }
 
+  [[nodiscard]] bool would_undo_removal(const Operation& operation) const {
+    return std::ranges::any_of(ballot_->get_removals(), [&operation](const AcceptorReply::Removal& removal) {
+      return removal.version_micros() >= get_first_later_micros(operation) &&
+             std::ranges::any_of(operation.stored_element_hashes(),
+                                 std::bind_front(do_element_hashes_match, removal.element_hash()));
+    });
+  }
+
   void check_write_order(size_t index, StatusCallback on_checked) {
     const Operation& operation = input_.operations[index].operation;
     if (operation.mutation().empty() || !is_undecided(index)) return on_checked(absl::OkStatus());
+    if (would_undo_removal(operation)) {
+      evaluations_[index].order = OrderCheck::kSuperseded;
+      return on_checked(absl::OkStatus());
+    }
     environment_.find_later_writes(input_.shard_id, stamp_for_search(operation),
                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
                                        const absl::StatusOr<LaterWrites>& later_writes) mutable {

@@ -271,6 +271,8 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   operation.set_condition(std::move(request.condition));
   operation.set_mutation(std::move(request.mutation));
   if (request.start_version != Version{}) operation.set_start_version(encode_version(request.start_version));
+  operation.mutable_stored_element_hashes()->Add(request.stored_element_hashes.begin(),
+                                                 request.stored_element_hashes.end());
   operation.set_is_in_ramp(times.is_in_ramp);
   operation.set_fence_micros(request.fence_micros);
   operation.set_needs_idle_partition(request.needs_idle_partition);

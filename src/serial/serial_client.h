@@ -8,6 +8,7 @@
 #include "model/read_request.h"
 #include "model/version.h"
 #include "replication/shard_client.h"
+#include "serial/element_hashes.h"
 
 namespace tidemark::serial {
 
@@ -23,6 +24,7 @@ struct SerialRequest {
   ClockMicros fence_micros = 0;
   // Of a read: it has not waited for kSettlementDelay, and fails with is_busy if it has to.
   bool needs_idle_partition = false;
+  ElementHashes stored_element_hashes;  // Of a write.
 };
 
 struct SerialResult {

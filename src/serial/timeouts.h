@@ -38,6 +38,8 @@ inline constexpr Duration kCommitPollInterval = std::chrono::microseconds(500);
 inline constexpr auto kMaxRecentDecisionAge =
     std::chrono::duration_cast<std::chrono::microseconds>(replication::Options{}.closed_timestamp_lag / 2);
 
+// A reservation delays other writes for this long after its coordinator's last call. Barriers refuse a slower write.
+inline constexpr Duration kReservationLease = std::chrono::milliseconds(1200);
 // Ends a reservation without a release while no timestamps close. It outlasts the recovery of a logged batch.
 inline constexpr Duration kReservationLifetime = 3 * replication::Options{}.closed_timestamp_lag;
 

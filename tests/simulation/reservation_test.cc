@@ -97,6 +97,18 @@ class ReservationTest : public SerialClusterInEachFormat {
     return simulator_.get_time() - start_time;
   }
 
+  // Starts ship_order, and expects it to wait until `reservation` is released shortly before its lease ends.
+  void expect_shipping_after_release(serial::ReservationResult reservation, uint64_t tested_column_mask = 0) {
+    std::optional<serial::SerialResult> result;
+    start_shipping([&result](serial::SerialResult value) { result = std::move(value); }, tested_column_mask);
+    simulator_.run_for(serial::kReservationLease - 400ms);
+    EXPECT_FALSE(result.has_value());
+    EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
+    reservation.release_cells(false);
+    simulator_.run_until([&result] { return result.has_value(); }, 10s);
+    EXPECT_TRUE(result.value().is_applied);
+  }
+
   std::vector<std::string> read_values() {
     const auto result = wait_for_result<replication::ReadResult>([this](auto on_done) {
       get_node(1).get_boot()->database->read_rows(kShardId, replication::ReadLevel::kStrong,
@@ -151,11 +163,7 @@ TEST_P(ReservationTest, ConditionWaitsForBatchOfCrashedCoordinator) {
 }
 
 TEST_P(ReservationTest, ConditionAppliesAfterRelease) {
-  serial::ReservationResult reservation = reserve_cells(make_deletion(assign_version()));
-  EXPECT_NE(ship_order().outcome, Outcome::kSuccess);
-  EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
-  reservation.release_cells(false);
-  EXPECT_TRUE(ship_order().is_applied);
+  expect_shipping_after_release(reserve_cells(make_deletion(assign_version())));
 }
 
 TEST_P(ReservationTest, ReleaseReachesAcceptorAfterPartition) {
@@ -199,11 +207,8 @@ TEST_P(ReservationTest, OvertakenWriteIsRefusedForTestedColumn) {
 }
 
 TEST_P(ReservationTest, ConditionWaitsForReservationOfTestedColumn) {
-  serial::ReservationResult reservation = reserve_cells(make_mutation(assign_version(), set_customer));
-  EXPECT_NE(ship_order(serial::get_column_bit(kCustomerAttribute)).outcome, Outcome::kSuccess);
-  EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
-  reservation.release_cells(false);
-  EXPECT_TRUE(ship_order(serial::get_column_bit(kCustomerAttribute)).is_applied);
+  expect_shipping_after_release(reserve_cells(make_mutation(assign_version(), set_customer)),
+                                serial::get_column_bit(kCustomerAttribute));
 }
 
 TEST_P(ReservationTest, ReaderSeesLowerBallotThatWasUndecided) {
@@ -215,11 +220,11 @@ TEST_P(ReservationTest, ReaderSeesLowerBallotThatWasUndecided) {
 
 TEST_P(ReservationTest, ReaderWaitsForLowerReservation) {
   serial::ReservationResult lower = reserve_cells(make_deletion(assign_version()));
-  EXPECT_EQ(reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).outcome, Outcome::kTimeout);
   simulator_.schedule_event(500ms, [&lower] { lower.release_cells(true); });
   const Duration start_time = simulator_.get_time();
   EXPECT_EQ(reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).outcome, Outcome::kSuccess);
   EXPECT_GT(simulator_.get_time() - start_time, 500ms);
+  EXPECT_LT(simulator_.get_time() - start_time, serial::kReservationLease);
 }
 
 TEST_P(ReservationTest, WriteBelowReaderIsRefusedUnlessThatHadNoEffect) {
@@ -310,10 +315,36 @@ TEST_P(BarrierTest, WritePassesBarrierOfRoundThatAppliedNothing) {
   cut_link(kCoordinatorId, kOriginId);
   serial::ReservationResult reservation = reserve_cells(make_mutation(assigned, set_customer));
   cluster_.network.unblock_all();
-  ASSERT_NE(ship_order(serial::get_column_bit(kCustomerAttribute)).outcome, Outcome::kSuccess);
+  // Its coordinator renews the lease, as it does while it waits for another write.
+  const auto is_shipping = std::make_shared<bool>(true);
+  start_shipping(
+      [is_shipping](const serial::SerialResult& result) {
+        EXPECT_NE(result.outcome, Outcome::kSuccess);
+        *is_shipping = false;
+      },
+      serial::get_column_bit(kCustomerAttribute));
+  simulator_.run_for(serial::kReservationLease - 300ms);
+  cut_link(kCoordinatorId, kOriginId);
+  serial::ReservationResult renewal = reserve_cells(make_mutation(assigned, set_customer));
+  cluster_.network.unblock_all();
+  ASSERT_TRUE(simulator_.run_until([is_shipping] { return !*is_shipping; }, 10s));
   reservation.release_cells(false);
+  renewal.release_cells(false);
   EXPECT_EQ(write_mutation(assigned, make_deletion(assigned)).outcome, Outcome::kSuccess);
   EXPECT_THAT(read_values(), IsEmpty());
+}
+
+// F67
+TEST_P(BarrierTest, WriteIsRefusedAfterLeaseOfItsReservation) {
+  for (const bool is_list_edit : {false, true}) {
+    const clock::AssignedVersion assigned = assign_version();
+    ASSERT_EQ(reserve_cells(make_deletion(assigned)).outcome, Outcome::kSuccess);
+    EXPECT_EQ(is_list_edit ? reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).outcome
+                           : ship_order().outcome,
+              Outcome::kSuccess);
+    EXPECT_EQ(write_mutation(assigned, make_deletion(assigned)).effect, Effect::kNone);
+    EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
+  }
 }
 
 // K600

@@ -180,6 +180,23 @@ bool evaluate_conditions(std::string_view condition_set, std::string_view rows) 
   });
 }
 
+std::string make_false_conditions(std::string_view condition_set) {
+  ConditionSet conditions;
+  conditions.ParseFromArray(condition_set.data(), static_cast<int>(condition_set.size()));
+  for (int index = conditions.row_tests_size() - 1; index >= 0; --index) {
+    RowTest& test = *conditions.mutable_row_tests(index);
+    for (ColumnTest& column_test : *test.mutable_column_tests()) {
+      column_test.clear_operands();
+      column_test.set_cell_fingerprint("?");  // Shorter than that of any cell.
+    }
+    if (!test.has_exists()) continue;
+    RowTest negation = test;
+    negation.set_exists(!test.exists());
+    *conditions.add_row_tests() = std::move(negation);
+  }
+  return conditions.SerializeAsString();
+}
+
 serial::Footprint find_tested_cells(std::string_view condition_set) {
   serial::Footprint cells;
   ConditionSet conditions;

@@ -12,6 +12,9 @@ namespace tidemark::cql {
 // Thread-safe.
 bool evaluate_conditions(std::string_view condition_set, std::string_view rows);
 
+// Returns a ConditionSet that tests the same cells as the nonempty `condition_set`, and holds for no rows.
+std::string make_false_conditions(std::string_view condition_set);
+
 // The serial::TestedCellFinder. Any column can keep a row alive, so a test of its existence depends on all of them.
 serial::Footprint find_tested_cells(std::string_view condition_set);
 

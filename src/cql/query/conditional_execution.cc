@@ -181,8 +181,18 @@ class ConditionalExecution final : public Execution {
         "The conditional write was not executed: its table was created again with other columns; execute it again");
   }
 
-  // A failure that rests on rows_ is reported only after a serial read. Those of refuted edits run concurrently, and an
-  // earlier edit that its read does not refute is proposed.
+  // Returns a write that tests the cells of the conditions and lists, and is never applied. Unlike those of a serial
+  // read, its rows reflect every lower write of these cells.
+  [[nodiscard]] serial::SerialRequest make_test_request() const {
+    ListRows empty_rows;
+    for (const auto& [key, record] : list_rows_) empty_rows[key].emplace();
+    return {read_request_, make_false_conditions(attempt_->conditions.encode_conditions(empty_rows)),
+            MutationBuilder(read_request_.store_name, read_request_.partition_key.value_or("")).finish_mutation(),
+            start_version_};
+  }
+
+  // A failure that rests on rows_ is reported only after a test request. Those of refuted edits run concurrently, and
+  // an earlier edit that its test does not refute is proposed.
   ResultCoroutine report_failure() {
     if (!rows_) co_return handle_evaluation_error(attempt_->evaluator);
     const ListAccesses accesses = make_refuted_accesses(accesses_, read_request_, *rows_);
@@ -193,12 +203,11 @@ class ConditionalExecution final : public Execution {
       if (!attempt_->is_refuted) co_return handle_evaluation_error(attempt_->evaluator);
       co_return co_await encode_result();
     }
-    // A proposer does not order a serial read after the connection's earlier writes, so those that can change its
-    // result must have been answered.
+    // The connection's earlier writes that can change the result must have been answered.
     const bool has_waited = co_await wait_for_predecessor(accesses);
     if (has_waited) co_return co_await read_lists();
     work_.mark_write_submitted(ListAccess::Kind::kRefutedWrite);
-    serial::SerialRequest request{read_request_};
+    serial::SerialRequest request = make_test_request();
     co_return co_await decide_request(request);
   }
 
@@ -236,19 +245,21 @@ class ConditionalExecution final : public Execution {
                                                   : ListAccess::Kind::kSubmittedEdit);
     serial::SerialRequest request{read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation),
                                   start_version_};
+    for (const PartitionWrite& partition : attempt_->mutations.get_partitions())
+      request.stored_element_hashes = partition.element_hashes;
     co_return co_await decide_request(request);
   }
 
-  // The answer is "not applied" if a serial read refutes the conditions, and a timeout otherwise. A proposer does not
-  // order that read among the connection's writes, so it follows the answers to earlier ones, and later ones wait.
+  // The answer is "not applied" if the rows of a test request refute the conditions, and a timeout otherwise. That
+  // request follows the answers to the connection's earlier writes, and later ones wait.
   ResultCoroutine withhold_mutation() {
     const ListAccesses accesses = set_kind(cover_whole_rows(accesses_), ListAccess::Kind::kRefutation);
     for (bool has_waited = true; has_waited;) has_waited = co_await wait_for_predecessor(accesses);
     work_.mark_write_submitted(ListAccess::Kind::kSubmittedEdit);
     serial::SerialResult result = co_await await_callback<serial::SerialResult>(
-        [&](auto on_done) { context_.database.run_serial_request(times_, {read_request_}, std::move(on_done)); });
+        [&](auto on_done) { context_.database.run_serial_request(times_, make_test_request(), std::move(on_done)); });
     if (result.outcome != Outcome::kSuccess) co_return co_await handle_failure(result.outcome);
-    if (!serial::is_complete_result(read_request_, result.rows)) co_return handle_incomplete_rows();
+    if (result.is_too_large) co_return handle_incomplete_rows();
     rows_ = std::move(result.rows);
     const bool is_costly = uses_worker_ || rows_->size() > kMaxLoopResultBytes;
     co_await work_.run_computation(is_costly, [&] {

@@ -73,6 +73,7 @@ serial::PartitionCells find_used_cells(const PartitionWrite& partition, const Ve
   if (partition.read_lists) {
     add_cells(*partition.read_lists);
     cells.read_footprint = cells.footprint;
+    cells.removed_element_hashes = partition.element_hashes;
   }
   add_cells(partition.builder);
   return cells;

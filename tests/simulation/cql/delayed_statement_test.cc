@@ -225,5 +225,76 @@ TEST_F(DelayedStatementTest, OtherAssignmentWithEqualTimestampIsRefused) {
   EXPECT_EQ(run_attempt(kWest, batch).get_outcome(), Outcome::kRefused);
 }
 
+// F8
+TEST_F(DelayedStatementTest, ConditionalWriteDoesNotUndoLaterRemoval) {
+  for (const std::string assignment : {"l = l + [2]", "l = [2] + l", "l = [1, 2]", "l[0] = 2"}) {
+    execute_statement("INSERT INTO {table} (k, c, l) VALUES ({key}, 0, [1])");
+    const Request write = make_request("UPDATE {table} SET " + assignment + " WHERE {row} IF EXISTS");
+    simulator_.run_for(100ms);
+    execute_statement("UPDATE {table} SET l = l - [2] WHERE {row}");
+    EXPECT_THAT(run_attempt(kWest, write).describe_call(), HasSubstr("WriteTimeout"));
+    EXPECT_THAT(read_column("l"), ElementsAre(1)) << assignment;
+  }
+}
+
+TEST_F(DelayedStatementTest, ConditionalAssignmentDoesNotUndoLaterDeletionByIndex) {
+  execute_statement("UPDATE {table} SET l = l + [1, 2] WHERE {row}");
+  const Request write = make_request("UPDATE {table} SET l = [1, 2, 3] WHERE {row} IF EXISTS");
+  simulator_.run_for(100ms);
+  execute_statement("DELETE l[0] FROM {table} WHERE {row}");
+  EXPECT_THAT(run_attempt(kWest, write).describe_call(), HasSubstr("WriteTimeout"));
+  EXPECT_THAT(read_column("l"), ElementsAre(2));
+}
+
+TEST_F(DelayedStatementTest, ConditionalAppendPassesLaterRemovalsOfOtherElements) {
+  execute_statement("INSERT INTO {table} (k, c, l) VALUES ({key}, 0, [1, 2, 3])");
+  const Request write = make_request("UPDATE {table} SET l = l + [4] WHERE {row} IF EXISTS");
+  simulator_.run_for(100ms);
+  execute_statement("UPDATE {table} SET l = l - [2] WHERE {row}");
+  execute_statement("DELETE l[0] FROM {table} WHERE {row}");
+  execute_request(write, kWest);
+  EXPECT_THAT(read_column("l"), ElementsAre(3, 4));
+}
+
+// F13. The batch is slower than the write and the condition that follow it.
+TEST_F(DelayedStatementTest, RefutationOfListEditSeesLowerWrite) {
+  execute_statement("INSERT INTO {table} (k, c, a, b, l) VALUES ({key}, 0, 0, 0, [1])");
+  const Call& batch = start_call(kEurope, make_logged_batch("UPDATE {table} SET a = 1, b = 1 WHERE {row}"));
+  simulator_.run_for(5ms);
+  execute_statement("UPDATE {table} SET a = 2 WHERE {row}");
+  execute_statement("UPDATE {table} SET l[0] = 9 WHERE {row} IF a = 2 AND b = 1");
+  wait_for_calls();
+  ASSERT_EQ(batch.get_outcome(), Outcome::kSuccess);
+  EXPECT_THAT(read_column("l"), ElementsAre(9));
+}
+
+// F13. The later write of `a` keeps the conditional one from being proposed.
+TEST_F(DelayedStatementTest, RefutationOfOvertakenWriteSeesLowerWrite) {
+  execute_statement("INSERT INTO {table} (k, c, a, b) VALUES ({key}, 0, 0, 0)");
+  const Request lower = make_request("UPDATE {table} SET b = 1 WHERE {row}");
+  simulator_.run_for(100ms);
+  const Request write = make_request("UPDATE {table} SET a = 1 WHERE {row} IF b = 1");
+  simulator_.run_for(100ms);
+  execute_statement("UPDATE {table} SET a = 2 WHERE {row}");
+  const Response* result = run_attempt(kEast, write).find_result();
+  ASSERT_TRUE(result != nullptr && result->is_refutation());
+  EXPECT_EQ(run_attempt(kWest, lower).get_outcome(), Outcome::kRefused);
+}
+
+// F67
+TEST_F(DelayedStatementTest, ReservationOfPausedCoordinatorFailsNoLaterStatement) {
+  for (const std::string condition : {"", " IF EXISTS"}) {
+    execute_statement("UPDATE {table} SET l = [1, 2, 3] WHERE {row}");
+    start_call(kEurope, make_request("UPDATE {table} SET l[0] = 7 WHERE {row}"));
+    simulator_.run_for(120ms);
+    pause_node(kEurope, 5s);
+    simulator_.run_for(500ms);
+    execute_statement("UPDATE {table} SET l = l - [1] WHERE {row}" + condition);
+    wait_for_calls();
+    simulator_.run_for(15s);
+    EXPECT_THAT(read_column("l"), ElementsAre(2, 3));
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::simulation::application
