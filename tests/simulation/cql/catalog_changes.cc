@@ -136,6 +136,17 @@ void start_drop(Workload& workload, Table& table, const std::function<void()>& o
   remove_and_restore(workload, drop, make_creation(table), table.is_changing, on_done);
 }
 
+void start_ttl_change(Workload& workload, Table& table, const std::function<void()>& on_done) {
+  const auto make_change = [&table](bool has_ttl) {
+    return Change{fmt::format("ALTER TABLE {} WITH default_time_to_live = {}", table.get_qualified_name(),
+                              has_ttl ? kDefaultTtl.count() : 0),
+                  &table,
+                  std::nullopt,
+                  {{&table.has_default_ttl, has_ttl}}};
+  };
+  remove_and_restore(workload, make_change(true), make_change(false), table.is_changing, on_done);
+}
+
 void start_column_addition(Workload& workload, Table& table, const std::function<void()>& on_done) {
   table.is_changing = true;
   const Change addition{fmt::format("ALTER TABLE {} ADD IF NOT EXISTS x {}", table.get_qualified_name(),

@@ -13,6 +13,8 @@ void start_truncation(Workload& workload, Client& client, const std::shared_ptr<
                       const std::function<void()>& on_done);
 // These need `is_changing` to be false, and repeat their statement until it succeeds.
 void start_drop(Workload& workload, Table& table, const std::function<void()>& on_done);
+// Sets a default TTL, and removes it again.
+void start_ttl_change(Workload& workload, Table& table, const std::function<void()>& on_done);
 void start_column_addition(Workload& workload, Table& table, const std::function<void()>& on_done);
 void start_revocation(Workload& workload, Keyspace& keyspace, const std::function<void()>& on_done);
 

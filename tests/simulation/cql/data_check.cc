@@ -13,9 +13,18 @@ constexpr Duration kRemovalResumptionTime = std::chrono::seconds(15);
 constexpr size_t kMaxUndecidedCount = 1;
 
 // Derives the outcome and the effect of a part from the answer to its call.
-Operation interpret_answer(const Record& record, Operation operation) {
+Operation interpret_answer(const Record& record, const Record::Part& part) {
+  Operation operation = part.operation;
   operation.call = &record.call;
   operation.outcome = record.call.get_outcome();
+  const auto may_have_default_ttl = [&](bool value) {
+    const Duration end_time = operation.outcome == Outcome::kSuccess ? record.call.end_time : kNever;
+    return part.table->has_default_ttl.may_have_value(value, record.call.start_time, end_time);
+  };
+  if (!operation.ttl && may_have_default_ttl(true)) {
+    operation.ttl = kDefaultTtl;
+    operation.may_lack_ttl = may_have_default_ttl(false);
+  }
   const Attempt* answer = record.call.find_answer();
   if (answer == nullptr) return operation;
   const Response& response = *answer->response;
@@ -29,6 +38,7 @@ Operation interpret_answer(const Record& record, Operation operation) {
   } else if (!response.is_refutation()) {
     return operation;
   }
+  operation.is_refutation = response.is_refutation();
   operation.kind = Operation::Kind::kRead;
   operation.edits.clear();
   return operation;
@@ -76,7 +86,7 @@ std::vector<Operation> collect_operations(const History& history, const Partitio
     for (const Record::Part& part : record.parts) {
       if (part.partition == &partition) first_time = std::min(first_time, record.call.start_time);
       if (part.partition == &partition || (part.partition == nullptr && part.table == &partition.table))
-        operations.push_back(interpret_answer(record, part.operation));
+        operations.push_back(interpret_answer(record, part));
     }
   }
   std::erase_if(operations, [first_time](const Operation& operation) {

@@ -50,7 +50,8 @@ bool is_repeatable(const Record& record) {
   const Record::Part& part = record.parts.front();
   return record.call.request.timestamp_micros && (record.call.is_idempotent || part.operation.has_increment()) &&
          !record.call.is_pinned && !record.call.request.batch_type &&
-         part.operation.kind == Operation::Kind::kPlainWrite && part.table->name != "changing";
+         part.operation.kind == Operation::Kind::kPlainWrite && part.operation.read_fields == 0 &&
+         part.table->name != "changing";
 }
 
 class Episode : public std::enable_shared_from_this<Episode> {
@@ -124,6 +125,9 @@ class Episode : public std::enable_shared_from_this<Episode> {
       start_drop(workload_, table, on_done);
     } else if (table.has_added_column.get_value() == false && workload_.draw_feature(Feature::kAlter, 0.08)) {
       start_column_addition(workload_, table, on_done);
+    } else if (!table.has_counters && features_.contains(Feature::kTtls) &&
+               workload_.draw_feature(Feature::kAlter, 0.1)) {
+      start_ttl_change(workload_, table, on_done);
     } else {
       return false;
     }

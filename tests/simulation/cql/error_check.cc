@@ -72,9 +72,19 @@ bool are_parts_contending(const Record& record, const Record::Part& part, const 
          (!part.operation.edits.empty() && (may_be_late || needs_agreement(other, other_part)));
 }
 
+// A change of the default TTL waits for its connection's earlier writes to the table.
+bool is_delaying_ttl_change(const Record& write, const Record& change) {
+  const auto writes_table = [&change](const Record::Part& part) {
+    return part.table == change.changed_table && !part.operation.edits.empty();
+  };
+  return write.call.client_index == change.call.client_index && std::ranges::any_of(write.parts, writes_table) &&
+         change.call.request.statements.front().text.find("default_time_to_live") != std::string::npos;
+}
+
 bool is_contended(const History& history, const Record& record, const Promises& promises) {
   for (const Record& other : history.records) {
     if (!overlaps_call(record.call, other.call)) continue;
+    if (is_delaying_ttl_change(other, record)) return true;
     for (const Record::Part& part : record.parts) {
       // An agreement takes several round trips and can wait for earlier requests of its connection, so a schema or role
       // statement can make it exceed its timeout, whichever table that changes.

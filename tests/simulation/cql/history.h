@@ -30,6 +30,8 @@ struct Keyspace {
   bool is_changing = false;
 };
 
+inline constexpr std::chrono::seconds kDefaultTtl{3};
+
 struct Table {
   [[nodiscard]] std::string get_qualified_name() const { return keyspace.name + "." + name; }
 
@@ -39,7 +41,8 @@ struct Table {
   bool is_in_backfill_mode = false;
   CatalogFlag exists{true};
   CatalogFlag has_added_column{false};
-  CatalogFlag has_indexes{false};  // On `a` and on `l`.
+  CatalogFlag has_default_ttl{false};  // Of kDefaultTtl.
+  CatalogFlag has_indexes{false};      // On `a` and on `l`.
   bool is_changing = false;
   std::vector<const Call*> schema_calls;
 };

@@ -38,6 +38,8 @@ struct Operation {
   bool may_be_superseded = false;
   Edits edits;
   std::optional<Duration> ttl;
+  bool may_lack_ttl = false;              // `ttl` is a default that has changed during the call.
+  bool is_refutation = false;             // A conditional write that is checked as a read.
   std::optional<Duration> explicit_time;  // The simulated real time that its USING TIMESTAMP names.
   FieldSet read_fields = 0;  // Those that its conditions test, and the lists that it edits by index or value.
   // Whether the operation can have read this state. Null if it reads nothing, or only for `edits`.

@@ -37,6 +37,7 @@ class OrderSearch {
         has_reading_write_ |= operation.read_fields != 0;
       } else if (operation.outcome == Outcome::kSuccess) {
         reads_.push_back(&operation);
+        has_reading_write_ |= operation.is_refutation;
       }
     }
     TIDEMARK_CHECK(writes_.size() < 64, "write_count={}", writes_.size());
@@ -189,8 +190,24 @@ class OrderSearch {
     return returned;
   }
 
+  // A refutation has a version, so it sees the tested changes of the writes below one that preceded it.
+  [[nodiscard]] WriteSet find_lower_writes(const Operation& refutation) const {
+    WriteSet lower = 0;
+    WriteSet tested = 0;
+    for (const OrderedWrite& ordered : order_) {
+      const Operation& write = *writes_[ordered.index];
+      if (write.outcome == Outcome::kSuccess && write.call->end_time <= refutation.call->start_time) lower = tested;
+      if ((write.get_written_fields() & refutation.read_fields) != 0 && !write.may_be_superseded &&
+          !write.removes_table_data()) {
+        tested |= select_write(ordered.index);
+      }
+    }
+    return lower;
+  }
+
   [[nodiscard]] std::vector<View> list_views(const Operation& observer, size_t read_count) const {
-    const WriteSet returned = find_returned_writes(observer, read_count);
+    const WriteSet returned = find_returned_writes(observer, read_count) |
+                              (observer.is_refutation && promises_.has_barriers ? find_lower_writes(observer) : 0);
     const bool is_read = observer.kind == Operation::Kind::kRead;
     FieldSet later_fields = 0;  // Of the writes so far that win over all that the observer returned.
     std::vector<View> views(1);

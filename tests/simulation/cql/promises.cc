@@ -36,9 +36,11 @@ bool is_stamped_before(const Call& first, const Call& second, Duration tolerance
 
 bool do_writes_commute(const Operation& first, const Operation& second) {
   return std::ranges::all_of(first.edits, [&](const Edit& edit) {
-    // A conditional write adds its list elements when it is decided, which undoes nothing.
-    if (first.kind == kConditionalWrite && edit.adds_element()) return true;
-    return std::ranges::all_of(second.edits, [&](const Edit& other) { return edit.commutes_with(other); });
+    // A conditional write adds its list elements when it is decided, which can only undo a removal of their value.
+    const bool is_added_last = first.kind == kConditionalWrite && edit.adds_element();
+    return std::ranges::all_of(second.edits, [&](const Edit& other) {
+      return (is_added_last && other.kind != Edit::Kind::kRemoveValue) || edit.commutes_with(other);
+    });
   });
 }
 
@@ -108,10 +110,14 @@ bool Promises::must_precede(const Operation& first, const Operation& second) con
 bool Promises::must_not_undo(const Operation& write, const Operation& other) {
   if (write.kind == kPlainWrite || other.kind != kPlainWrite || other.outcome != Outcome::kSuccess) return false;
   const Duration tolerance = write.kind == kConditionalWrite ? kConditionalTolerance : kRemovalTolerance;
-  // No value is written twice, so no write restores a removed list element.
+  // No value is written twice, so only the write of a value can undo its removal, and none a deletion by index.
   Operation lasting = other;
-  std::erase_if(lasting.edits, [](const Edit& edit) {
-    return edit.kind == Edit::Kind::kRemoveValue || (edit.kind == Edit::Kind::kSetIndex && edit.value == kNull);
+  std::erase_if(lasting.edits, [&write](const Edit& edit) {
+    const auto stores_value = [&edit](const Edit& own) {
+      return own.field == Field::kList && own.kind != Edit::Kind::kRemoveValue && own.value == edit.value;
+    };
+    return edit.kind == Edit::Kind::kRemoveValue ? std::ranges::none_of(write.edits, stores_value)
+                                                 : edit.kind == Edit::Kind::kSetIndex && edit.value == kNull;
   });
   return is_stamped_before(*write.call, *other.call, tolerance) && !do_writes_commute(write, lasting);
 }
@@ -156,9 +162,9 @@ bool Promises::must_win_over_read(const Operation& write, const Operation& read)
 }
 
 bool Promises::may_be_live(const Operation& write, const Operation& observer) const {
-  if (!write.ttl) return true;
+  if (!write.ttl || write.may_lack_ttl) return true;
   const Call& call = *write.call;
-  const bool is_dated_by_client = write.kind == kPlainWrite && call.request.timestamp_micros;
+  const bool is_dated_by_client = (write.kind == kPlainWrite || has_ttl_starts) && call.request.timestamp_micros;
   if (!is_dated_by_client && write.outcome != Outcome::kSuccess) return true;
   const Duration latest_start = is_dated_by_client ? call.start_time + call.clock_error : call.end_time;
   const Duration tolerance = has_faults ? kMaxExpiryError : kMinExpiryError + kMaxVersionLead + max_round_trip;

@@ -27,6 +27,8 @@ struct Promises {
   Duration max_round_trip{};  // Between regions.
   // In format 4, a condition may miss an unacknowledged plain write, and a list edit a concurrent one.
   bool has_barriers = false;
+  // Otherwise the TTL of a conditional write counts from its decision.
+  bool has_ttl_starts = false;
   // The clock of a node can be so uncertain that its writes are late without a delay.
   bool has_distant_region = false;
   // A client whose clock is further ahead may be refused.

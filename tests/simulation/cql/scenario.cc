@@ -81,6 +81,7 @@ class Scenario {
         promises_{.has_faults = workload_.features.contains(Feature::kFaults),
                   .max_round_trip = std::ranges::max(round_trips),
                   .has_barriers = true,
+                  .has_ttl_starts = !workload_.features.contains(Feature::kFormat5),
                   .has_distant_region = std::ranges::max(round_trips) > 150ms,
                   .max_clock_lead = 700ms,
                   .relies_on_connection_order = workload_.features.contains(Feature::kPipelining)} {

@@ -151,6 +151,12 @@ WriteGenerator::Condition WriteGenerator::draw_condition(const Partition& partit
               return state.get_list() == elements;
             }};
   }
+  if (const int a = guess.get_cell(Field::kA), b = guess.get_cell(Field::kB);
+      a != kNull && b != kNull && simulator_.draw_chance(0.4)) {
+    return {{" IF a = ? AND b = ?", {a, b}},
+            select_field(row, Field::kA) | select_field(row, Field::kB),
+            [a, b](const RowState& state) { return state.get_cell(Field::kA) == a && state.get_cell(Field::kB) == b; }};
+  }
   const Field field = simulator_.draw_chance(0.7) ? Field::kA : Field::kB;
   const std::string name = kScalarNames.at(static_cast<size_t>(field));
   const int value = guess.get_cell(field);
@@ -226,11 +232,12 @@ void WriteGenerator::pad_batch(Record& record) {
 void WriteGenerator::finish_record(Record& record) {
   record.call.is_idempotent = true;
   for (const auto& [table, partition, operation] : record.parts) {
-    record.call.is_idempotent &= operation.read_fields == 0;
+    record.call.is_idempotent &= operation.kind == Operation::Kind::kPlainWrite;
     FieldSet cleared_lists = 0;
     for (const Edit& edit : operation.edits) {
       if (edit.kind == kClearList) cleared_lists |= edit.get_written_fields();
       if (edit.adds_element()) record.call.is_idempotent &= (cleared_lists & edit.get_written_fields()) != 0;
+      if (edit.kind == kSetIndex && edit.value == kNull) record.call.is_idempotent = false;
       if (edit.field == Field::kX) record.requirements.push_back({&table->has_added_column, cql::ErrorCode::kInvalid});
     }
     std::vector<PartitionState>& states = guesses_[partition];
