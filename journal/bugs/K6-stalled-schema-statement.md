@@ -1,6 +1,6 @@
 # K6: A stalled schema statement undoes a later one
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of the known issues
 - **Test:** `tests/regression/truncation/test_delayed_statements.py::test_statements_stalled_by_partition_undo_nothing`, `tests/regression/truncation/test_delayed_statements.py::test_briefly_delayed_truncate_keeps_overlapping_write`, `tests/regression/truncation/test_delayed_statements.py::test_briefly_delayed_drop_keeps_overlapping_write`
 
@@ -31,9 +31,14 @@ Since release 0.6, `DROP TABLE` and `DROP KEYSPACE` follow [the same rule](../re
 
 ## Limits
 
-A stalled statement that conflicts with nothing still takes effect after more than 1.5 s. A `CREATE IF NOT EXISTS` of a table
-or keyspace within 1 s of the last addition is not recorded. A `DROP` that has stopped the writes overrides a `CREATE IF NOT EXISTS` or
-`ALTER` that started up to 1.5 s after it; no write is acknowledged in between.
+A `DROP` that had blocked the writes used to override a `CREATE IF NOT EXISTS` that started up to 1.5 s after it. Since release 0.7 that statement waits for
+the drop's outcome (`SchemaRaceTest.DropThatHasStoppedTheWritesDoesNotUndoALaterCreation`). It still overrides an `ALTER`, or a table's creation in the dropped keyspace,
+which leaves the state of their order of starts. A stalled statement that conflicts with nothing takes effect whenever it is decided.
+
+**Open:** a `CREATE IF NOT EXISTS` of an existing table or keyspace within 1 s of the last addition is not recorded. A `DROP` that stalls before its block can
+therefore undo one that started up to 1.2 s later. No write that started over 200 ms later is lost. `SchemaRaceTest.StalledDropDoesNotUndoAnUnrecordedCreation` expects this.
+Two fixes were rejected on reasoning. Recording each one lets clients that repeat it refuse every drop from a remote region, which needs over 200 ms to decide its block.
+Treating the last addition as valid for 1 s refuses every such drop that directly follows a `CREATE`.
 
 ## Cost
 

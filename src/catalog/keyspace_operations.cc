@@ -80,9 +80,13 @@ struct KeyspaceCreation {
 // The grant precedes the keyspace, so that no interruption leaves a keyspace without it.
 void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCallback on_done) {
   const RegisterKey key = make_keyspace_key(creation.definition->name());
+  const auto awaits_drop = std::make_shared<bool>();  // As of the editor's last run.
   update_descriptor<KeyspaceDescriptor>(
       context, key,
-      [&context, key, creation](KeyspaceDescriptor& current, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+      [&context, key, creation, awaits_drop](KeyspaceDescriptor& current,
+                                             const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+        *awaits_drop = creation.conditional == Conditional::kYes && follows_pending_drop(current, creation.statement);
+        if (*awaits_drop) return Edit{};
         if (is_visible(current))
           return skip_or_fail(creation.conditional, make_already_exists_error(key), kCreationRecordingInterval);
         if (current.state() != OBJECT_STATE_ABSENT || creation.needs_reservation(current)) return Edit{};
@@ -98,8 +102,15 @@ void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCall
         current.set_state(OBJECT_STATE_LIVE);
         return make_keyspace_edit(EventMessage::CHANGE_CREATED, current);
       },
-      [&context, key, creation, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
+      [&context, key, creation, awaits_drop, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
         if (!result.ok()) return on_done(result.status());
+        if (!result->is_changed && *awaits_drop) {
+          return poll_write_block(
+              context, key, result->descriptor,
+              [&context, creation, on_done = std::move(on_done)](const absl::Status& status) mutable {
+                status.ok() ? run_creation(context, creation, std::move(on_done)) : on_done(status);
+              });
+        }
         if (result->is_changed || is_visible(result->descriptor)) return on_done(result->is_changed);
         if (creation.needs_reservation(result->descriptor)) {
           return reserve_keyspace_id(

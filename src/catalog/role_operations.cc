@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "catalog/ended_grants.h"
 #include "catalog/timeouts.h"
 
 namespace tidemark::catalog {
@@ -59,6 +60,40 @@ Edit edit_permissions(RoleDescriptor& role, const Grant& grant, uint32_t added_b
   return make_role_edit(enforcement);
 }
 
+void add_reservation(Context& context, const RolePointer& creator, const std::string& keyspace_name,
+                     uint64_t previous_keyspace_id, const std::set<uint64_t>& ended_ids,
+                     ResultCallback<Grant> on_done) {
+  const RegisterKey key = make_role_key(creator->descriptor.name());
+  const auto is_reservation = [keyspace_name, previous_keyspace_id](const Grant& grant) {
+    return grant.keyspace_name() == keyspace_name && grant.has_previous_keyspace_id() &&
+           grant.previous_keyspace_id() == previous_keyspace_id;
+  };
+  update_descriptor<RoleDescriptor>(
+      context, key,
+      [=, &context](RoleDescriptor& role, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+        if (!is_visible(role) || role.role_id() != creator->descriptor.role_id()) return make_not_found_error(key);
+        if (!role.can_login() || (get_permissions(role, 0) & PERMISSION_CREATE) == 0)
+          return absl::PermissionDeniedError(describe_key(key) + " may no longer create keyspaces");
+        if (absl::c_any_of(role.grants(), is_reservation)) return Edit{.notification = Notification()};
+        remove_grants(role, ended_ids);
+        Grant& grant = *role.add_grants();
+        grant.set_keyspace_name(keyspace_name);
+        grant.set_keyspace_id(generate_object_id(context));
+        grant.set_permissions(PERMISSION_ALL);
+        grant.set_previous_keyspace_id(previous_keyspace_id);
+        TIDEMARK_RETURN_IF_ERROR(check_definition_size(role.ByteSizeLong()));
+        return make_role_edit({});
+      },
+      [key, is_reservation,
+       on_done = std::move(on_done)](const absl::StatusOr<Updated<RoleDescriptor>>& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        const auto& grants = result->descriptor.grants();
+        const auto grant = absl::c_find_if(grants, is_reservation);
+        grant == grants.end() ? on_done(make_not_found_error(key)) : on_done(*grant);
+      },
+      {.kind = ChangeKind::kAddition, .subject_id = kAllKeyspacesSubject, .role_authority = RoleAuthority::kDelegated});
+}
+
 }  // namespace
 
 void create_role(Context& context, RoleDescriptor role, Conditional conditional, const StatementPointer& statement,
@@ -109,11 +144,17 @@ void grant_permissions(Context& context, const std::string& role_name, Grant gra
   if (grant.keyspace_name().empty() != (grant.keyspace_id() == 0)) {
     return on_done(absl::InvalidArgumentError("a grant needs both keyspace_name and keyspace_id, or neither"));
   }
-  change_role(
-      context, role_name, Conditional::kNo,
-      [grant](RoleDescriptor& role) { return edit_permissions(role, grant, grant.permissions(), 0); },
-      {.statement = statement, .kind = ChangeKind::kAddition, .subject_id = get_grant_subject(grant)},
-      std::move(on_done));
+  auto add_grant = [&context, role_name, grant = std::move(grant), statement,
+                    on_done = std::move(on_done)](const std::set<uint64_t>& ended_ids) mutable {
+    const auto edit_role = [grant, ended_ids](RoleDescriptor& role) {
+      remove_grants(role, ended_ids);
+      return edit_permissions(role, grant, grant.permissions(), 0);
+    };
+    change_role(context, role_name, Conditional::kNo, edit_role,
+                {.statement = statement, .kind = ChangeKind::kAddition, .subject_id = get_grant_subject(grant)},
+                std::move(on_done));
+  };
+  sample_ended_grants(context, make_role_key(role_name), std::move(add_grant));
 }
 
 void revoke_permissions(Context& context, const std::string& role_name, Grant grant, const StatementPointer& statement,
@@ -127,34 +168,11 @@ void revoke_permissions(Context& context, const std::string& role_name, Grant gr
 
 void reserve_keyspace_id(Context& context, const RolePointer& creator, const std::string& keyspace_name,
                          uint64_t previous_keyspace_id, ResultCallback<Grant> on_done) {
-  const RegisterKey key = make_role_key(creator->descriptor.name());
-  const auto is_reservation = [keyspace_name, previous_keyspace_id](const Grant& grant) {
-    return grant.keyspace_name() == keyspace_name && grant.has_previous_keyspace_id() &&
-           grant.previous_keyspace_id() == previous_keyspace_id;
-  };
-  update_descriptor<RoleDescriptor>(
-      context, key,
-      [=, &context](RoleDescriptor& role, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
-        if (!is_visible(role) || role.role_id() != creator->descriptor.role_id()) return make_not_found_error(key);
-        if (!role.can_login() || (get_permissions(role, 0) & PERMISSION_CREATE) == 0)
-          return absl::PermissionDeniedError(describe_key(key) + " may no longer create keyspaces");
-        if (absl::c_any_of(role.grants(), is_reservation)) return Edit{.notification = Notification()};
-        Grant& grant = *role.add_grants();
-        grant.set_keyspace_name(keyspace_name);
-        grant.set_keyspace_id(generate_object_id(context));
-        grant.set_permissions(PERMISSION_ALL);
-        grant.set_previous_keyspace_id(previous_keyspace_id);
-        TIDEMARK_RETURN_IF_ERROR(check_definition_size(role.ByteSizeLong()));
-        return make_role_edit({});
-      },
-      [key, is_reservation,
-       on_done = std::move(on_done)](const absl::StatusOr<Updated<RoleDescriptor>>& result) mutable {
-        if (!result.ok()) return on_done(result.status());
-        const auto& grants = result->descriptor.grants();
-        const auto grant = absl::c_find_if(grants, is_reservation);
-        grant == grants.end() ? on_done(make_not_found_error(key)) : on_done(*grant);
-      },
-      {.kind = ChangeKind::kAddition, .subject_id = kAllKeyspacesSubject, .role_authority = RoleAuthority::kDelegated});
+  sample_ended_grants(context, make_role_key(creator->descriptor.name()),
+                      [=, &context, on_done = std::move(on_done)](const std::set<uint64_t>& ended_ids) mutable {
+                        add_reservation(context, creator, keyspace_name, previous_keyspace_id, ended_ids,
+                                        std::move(on_done));
+                      });
 }
 
 }  // namespace tidemark::catalog

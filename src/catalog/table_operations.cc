@@ -382,14 +382,17 @@ void create_table(Context& context, TableDescriptor table, Conditional condition
   const auto is_name_taken = std::make_shared<bool>();
   const auto keyspace_block_id = std::make_shared<uint64_t>();
   const auto needs_clock = std::make_shared<bool>(false);
+  const auto awaits_drop = std::make_shared<bool>(false);
   update_descriptor<TableDescriptor>(
       context, make_table_key(*definition),
-      [&context, definition, conditional, is_name_taken, keyspace_block_id, needs_clock, statement](
+      [&context, definition, conditional, is_name_taken, keyspace_block_id, needs_clock, awaits_drop, statement](
           TableDescriptor& current, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         *keyspace_block_id = find_stalled_block(context.environment, parent);
         if (*keyspace_block_id != 0) return Edit{};
         *is_name_taken =
             is_visible(current) && parse_keyspace(parent, definition->keyspace_name(), current.keyspace_id()).ok();
+        *awaits_drop = *is_name_taken && conditional == Conditional::kYes && follows_pending_drop(current, statement);
+        if (*awaits_drop) return Edit{};
         // The new generation must start above every write that preceded a DROP TABLE IF EXISTS of the missing table.
         const ClockMicros now_micros = context.environment.read_clock().value_or(0);
         *needs_clock =
@@ -397,15 +400,17 @@ void create_table(Context& context, TableDescriptor table, Conditional condition
         if (*needs_clock) return Edit{};
         return edit_new_table(context, *definition, conditional, now_micros, current, parent);
       },
-      [&context, definition, conditional, is_name_taken, keyspace_block_id, needs_clock, statement,
+      [&context, definition, conditional, is_name_taken, keyspace_block_id, needs_clock, awaits_drop, statement,
        on_done = std::move(on_done)](const UpdatedTable& result) mutable {
         if (!result.ok()) return on_done(result.status());
-        if (!result->is_changed && (*keyspace_block_id != 0 || *needs_clock)) {
+        if (!result->is_changed && (*keyspace_block_id != 0 || *awaits_drop || *needs_clock)) {
           auto try_again = [&context, definition, conditional, statement,
                             on_done = std::move(on_done)](const absl::Status& status) mutable {
             status.ok() ? create_table(context, *definition, conditional, statement, std::move(on_done))
                         : on_done(status);
           };
+          if (*keyspace_block_id == 0 && *awaits_drop)
+            return poll_write_block(context, make_table_key(*definition), result->descriptor, std::move(try_again));
           if (*keyspace_block_id == 0) return wait_for_removal_time(context.environment, 1, std::move(try_again));
           return cancel_write_block<KeyspaceDescriptor>(
               context, make_descriptor_key(DescriptorKind::kKeyspace, definition->keyspace_name()), *keyspace_block_id,

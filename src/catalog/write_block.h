@@ -44,6 +44,25 @@ void cancel_write_block(Context& context, RegisterKey key, uint64_t block_id, St
 // Returns nullopt if this node or the block's author has no clock.
 std::optional<Duration> find_block_age(const Environment& environment, const WriteBlock& block);
 
+// Whether a DROP that started no later than `statement` may hold the block of `descriptor`. A CREATE IF NOT EXISTS must
+// then await its outcome, because the drop would undo it.
+template <typename Descriptor>
+bool follows_pending_drop(const Descriptor& descriptor, const StatementPointer& statement) {
+  const StatementTimes& times = descriptor.statement_times();
+  return statement != nullptr && get_block_id(descriptor) != 0 && times.removal_micros() > times.creation_micros() &&
+         statement->find_start_micros() >= times.removal_micros();
+}
+
+// Waits briefly for the block of `descriptor`, or cancels it if it is too old. The caller then reads `key` again.
+template <typename Descriptor>
+void poll_write_block(Context& context, const RegisterKey& key, const Descriptor& descriptor, StatusCallback on_done) {
+  if (get_block_id(descriptor) == 0) return on_done(absl::OkStatus());
+  if (find_block_age(context.environment, descriptor.write_block()).value_or(kWriteBlockTimeout) >= kWriteBlockTimeout)
+    return cancel_write_block<Descriptor>(context, key, get_block_id(descriptor), std::move(on_done));
+  context.environment.scheduler.schedule_task(kPropagationRetryDelay,
+                                              [on_done = std::move(on_done)]() mutable { on_done(absl::OkStatus()); });
+}
+
 // Fails with DeadlineExceeded unless the cluster time reaches `removal_micros` within kWriteBlockTimeout.
 void wait_for_removal_time(const Environment& environment, ClockMicros removal_micros, StatusCallback on_done);
 

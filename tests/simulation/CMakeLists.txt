@@ -34,4 +34,6 @@ add_test(NAME simulation_cql_timestamp_seeds
          COMMAND simulate --scenario cql --with equal_timestamps,mixed_timestamps,pipelining,batches,alter --first-seed 3001 --seed-count 120)
 add_test(NAME simulation_cql_catalog_seeds
          COMMAND simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2001 --seed-count 80)
+add_test(NAME simulation_cql_tenant_seeds
+         COMMAND simulate --scenario cql --with tenant_removal,roles,prepared --first-seed 3001 --seed-count 30)
 add_test(NAME simulation_serial_seeds COMMAND simulate --scenario serial --first-seed 1 --seed-count 300)

@@ -868,6 +868,13 @@ PLANTED_BUGS = [
         "catalog",
     ),
     PlantedBug(
+        "not enforcing the change of a failed coordinator",
+        "src/catalog/pending_steps.cc",
+        "if (record.pending_steps().empty()) return",
+        "if (record.revision() > 0) return",
+        "roles",
+    ),
+    PlantedBug(
         "not resuming an abandoned drop",
         "src/catalog/paxos/update_resumer.cc",
         "is_published && !operations_.is_unfinished(key, record)",

@@ -8,6 +8,7 @@
 #include "catalog/cached_descriptors.h"
 #include "catalog/catalog.h"
 #include "cql/error.h"
+#include "cql/query/counter_rules.h"
 #include "cql/query/outcome_error.h"
 #include "cql/query/statement_planner.h"
 
@@ -25,8 +26,10 @@ constexpr auto kClockWaitStep = std::chrono::milliseconds(10);
 
 }  // namespace
 
-ResultCoroutine Execution::execute_entries(std::unique_ptr<Execution> execution, absl::Span<BatchEntry> entries) {
+ResultCoroutine Execution::execute_entries(std::unique_ptr<Execution> execution, absl::Span<BatchEntry> entries,
+                                           std::optional<BatchKind> batch_kind) {
   Execution& started = *execution;
+  started.batch_kind_ = batch_kind;
   return started.run_attempts(std::move(execution), started.copy_entries(entries));
 }
 
@@ -81,8 +84,13 @@ absl::Status Execution::copy_entries(absl::Span<BatchEntry> entries) {
 
 absl::Status Execution::bind_plans() {
   planned_tables_.clear();
+  CounterBatchCheck batch_check(batch_kind_.value_or(BatchKind::kUnlogged));
   for (BoundStatement& bound : statements_) {
     bound.plan = StatementPlanner::get_plan(*bound.statement);
+    if (batch_kind_) {
+      const absl::Status status = batch_check.check_write(bound.plan->writes.front());
+      if (!status.ok()) return handle_error(make_unknown_name_error("{}", std::string(status.message())));
+    }
     for (const PlannedTable& table : bound.plan->tables) {
       if (!table.cached_table || absl::c_linear_search(planned_tables_, table.cached_table.get())) continue;
       planned_tables_.push_back(table.cached_table.get());

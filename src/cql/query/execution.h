@@ -23,7 +23,9 @@ class Execution {
   virtual ~Execution() = default;
 
   // Copies the values of `entries`, whose statements must be prepared. The result owns `execution`.
-  static ResultCoroutine execute_entries(std::unique_ptr<Execution> execution, absl::Span<BatchEntry> entries);
+  // `batch_kind` is that of a BATCH message.
+  static ResultCoroutine execute_entries(std::unique_ptr<Execution> execution, absl::Span<BatchEntry> entries,
+                                         std::optional<BatchKind> batch_kind = std::nullopt);
 
  protected:
   struct BoundStatement {
@@ -83,6 +85,7 @@ class Execution {
   absl::InlinedVector<const catalog::CachedTable*, 2> planned_tables_;  // Those of the current plans, each once.
   std::unique_ptr<char[]> value_bytes_;
   std::optional<Restart> restart_;
+  std::optional<BatchKind> batch_kind_;
   int refresh_count_ = 0;
   int clock_wait_count_ = 0;
 };

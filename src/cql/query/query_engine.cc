@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cql/error.h"
-#include "cql/query/counter_rules.h"
 #include "cql/query/execution.h"
 #include "cql/query/statement_planner.h"
 
@@ -75,20 +74,17 @@ ResultCoroutine QueryEngine::execute_statement(WorkScheduler& work, std::shared_
 
 ResultCoroutine QueryEngine::execute_batch(WorkScheduler& work, BatchKind kind, std::vector<BatchEntry> entries,
                                            Consistency consistency) {
-  CounterBatchCheck batch_check(kind);
   for (const BatchEntry& entry : entries) {
     const StatementPlan& plan = *StatementPlanner::get_plan(*entry.statement);
     if (plan.select || plan.is_batch)
       return return_error(
           make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed."));
-    if (absl::Status status = batch_check.check_write(plan.writes.front()); !status.ok())
-      return return_error(std::move(status));
   }
   std::unique_ptr<Execution> execution =
       std::ranges::any_of(entries, [](const BatchEntry& entry) { return entry.statement->is_conditional(); })
           ? create_conditional_execution(*context_, work, consistency, /*is_batch=*/true)
           : create_write_execution(*context_, work, consistency, kind == BatchKind::kLogged);
-  return Execution::execute_entries(std::move(execution), absl::MakeSpan(entries));
+  return Execution::execute_entries(std::move(execution), absl::MakeSpan(entries), kind);
 }
 
 }  // namespace tidemark::cql

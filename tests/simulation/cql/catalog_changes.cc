@@ -15,6 +15,7 @@ struct Change {
   Table* table = nullptr;
   std::optional<Operation::Kind> removal_kind;
   std::vector<std::pair<CatalogFlag*, bool>> flag_values;
+  std::vector<Table*> other_tables;  // Also removed, by DROP KEYSPACE.
 };
 
 Record& add_record(Workload& workload, const Change& change) {
@@ -23,11 +24,15 @@ Record& add_record(Workload& workload, const Change& change) {
   record.changes_catalog = true;
   if (change.table == nullptr) return record;
   record.changed_table = change.table;
-  change.table->schema_calls.push_back(&record.call);
-  if (!change.removal_kind) return record;
-  record.parts.push_back({change.table, nullptr, {.kind = *change.removal_kind}});
-  for (int row = 0; row < kRowCount; ++row)
-    record.parts.back().operation.edits.push_back({Edit::Kind::kDeleteRow, row});
+  std::vector<Table*> tables = change.other_tables;
+  tables.push_back(change.table);
+  for (Table* table : tables) {
+    table->schema_calls.push_back(&record.call);
+    if (!change.removal_kind) continue;
+    record.parts.push_back({table, nullptr, {.kind = *change.removal_kind}});
+    for (int row = 0; row < kRowCount; ++row)
+      record.parts.back().operation.edits.push_back({Edit::Kind::kDeleteRow, row});
+  }
   return record;
 }
 
@@ -94,16 +99,56 @@ void run_in_sequence(Workload& workload, const std::vector<Change>& changes, con
                        [=, &workload] { run_in_sequence(workload, changes, on_done, index + 1); });
 }
 
+Change make_role_creation(const Workload& workload) {
+  return {fmt::format("CREATE ROLE IF NOT EXISTS {} WITH HASHED PASSWORD = '{}' AND LOGIN = true", workload.tenant_name,
+                      kPasswordHash)};
+}
+
+Change make_grant(const Workload& workload, Keyspace& keyspace) {
+  return {.text = fmt::format("GRANT ALL ON KEYSPACE {} TO {}", keyspace.name, workload.tenant_name),
+          .flag_values = {{&keyspace.may_select, true}, {&keyspace.may_modify, true}}};
+}
+
+void recreate_keyspace(Workload& workload, Keyspace& keyspace, const std::function<void()>& on_done) {
+  const bool has_roles = workload.features.contains(Feature::kRoles);
+  Change drop{.text = "DROP KEYSPACE IF EXISTS " + keyspace.name, .removal_kind = Operation::Kind::kDrop};
+  if (has_roles) drop.flag_values = {{&keyspace.may_select, false}, {&keyspace.may_modify, false}};
+  std::vector<Change> changes{{}, {"CREATE KEYSPACE IF NOT EXISTS " + keyspace.name}};
+  for (Table& table : workload.history.tables) {
+    if (&table.keyspace != &keyspace) continue;
+    if (Table* previous = std::exchange(drop.table, &table)) drop.other_tables.push_back(previous);
+    for (CatalogFlag* flag : {&table.exists, &table.has_added_column, &table.has_indexes})
+      drop.flag_values.emplace_back(flag, false);
+    changes.push_back(make_creation(table));
+  }
+  changes.front() = drop;
+  if (has_roles) changes.push_back(make_grant(workload, keyspace));
+  run_in_sequence(workload, changes, on_done);
+}
+
+void recreate_role(Workload& workload, const std::function<void()>& on_done) {
+  Change drop{"DROP ROLE IF EXISTS " + workload.tenant_name};
+  std::vector<Change> grants;
+  for (Keyspace& keyspace : workload.history.keyspaces) {
+    for (CatalogFlag* flag : {&keyspace.may_select, &keyspace.may_modify}) drop.flag_values.emplace_back(flag, false);
+    grants.push_back(make_grant(workload, keyspace));
+  }
+  run_in_sequence(workload, {drop, make_role_creation(workload)}, [&workload, grants, on_done] {
+    // The connections belong to the dropped role.
+    for (Client& client : workload.clients) {
+      if (client.options.role_name == workload.tenant_name) client.close_connections();
+    }
+    run_in_sequence(workload, grants, on_done);
+  });
+}
+
 }  // namespace
 
 void create_catalog(Workload& workload) {
   History& history = workload.history;
   std::vector<Change> changes;
   const bool has_roles = workload.features.contains(Feature::kRoles);
-  if (has_roles) {
-    changes.push_back({fmt::format("CREATE ROLE IF NOT EXISTS {} WITH HASHED PASSWORD = '{}' AND LOGIN = true",
-                                   workload.tenant_name, kPasswordHash)});
-  }
+  if (has_roles) changes.push_back(make_role_creation(workload));
   for (const std::string& keyspace_name : {make_catalog_name("first"), make_catalog_name("second")}) {
     Keyspace& keyspace = history.keyspaces.emplace_back(Keyspace{keyspace_name});
     const char* options = workload.features.contains(Feature::kHistory) ? " WITH history_retention_seconds = 3600" : "";
@@ -176,6 +221,27 @@ bool try_index_change(Workload& workload, Table& table, const std::function<void
     for (Table* other : tables) other->is_changing = false;
     on_done();
   });
+  return true;
+}
+
+bool try_tenant_removal(Workload& workload, Keyspace& keyspace, const std::function<void()>& on_done) {
+  History& history = workload.history;
+  if (std::ranges::any_of(history.keyspaces, &Keyspace::is_changing) ||
+      std::ranges::any_of(history.tables, &Table::is_changing) ||
+      !workload.draw_feature(Feature::kTenantRemoval, 0.02)) {
+    return false;
+  }
+  const auto set_changing = [&history](bool is_changing) {
+    for (Keyspace& other : history.keyspaces) other.is_changing = is_changing;
+    for (Table& table : history.tables) table.is_changing = is_changing;
+  };
+  set_changing(true);
+  const auto finish_removal = [set_changing, on_done] {
+    set_changing(false);
+    on_done();
+  };
+  workload.draw_feature(Feature::kRoles, 0.5) ? recreate_role(workload, finish_removal)
+                                              : recreate_keyspace(workload, keyspace, finish_removal);
   return true;
 }
 

@@ -21,4 +21,7 @@ void start_revocation(Workload& workload, Keyspace& keyspace, const std::functio
 // Sometimes creates the indexes of `table`, or drops them if it has them. Calls `on_done` only if it returns true.
 bool try_index_change(Workload& workload, Table& table, const std::function<void()>& on_done);
 
+// Sometimes drops `keyspace` or the tenant's role, and restores it. Calls `on_done` only if it returns true.
+bool try_tenant_removal(Workload& workload, Keyspace& keyspace, const std::function<void()>& on_done);
+
 }  // namespace tidemark::simulation::application

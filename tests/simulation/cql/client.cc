@@ -54,6 +54,10 @@ std::shared_ptr<Connection> Client::find_connection(NodeId preferred_node_id) co
   return nullptr;
 }
 
+void Client::close_connections() {
+  for (const std::shared_ptr<Connection>& connection : connections_) connection->close_connection();
+}
+
 bool Client::is_connected_to_all() const { return std::ranges::all_of(connections_, &Connection::is_ready); }
 
 void Client::start_call(Call& call, const std::shared_ptr<Connection>& connection, std::function<void()> on_done) {

@@ -23,6 +23,7 @@ class Client {
 
   // Returns a ready connection, to `preferred_node_id` if possible, or null if there is none.
   [[nodiscard]] std::shared_ptr<Connection> find_connection(NodeId preferred_node_id) const;
+  void close_connections();  // They are opened again.
   [[nodiscard]] bool is_connected_to_all() const;
 
   // Sends the first attempt on `connection`, which is ready. `call` must outlive the client. A timestamp in its request

@@ -116,7 +116,8 @@ class Episode : public std::enable_shared_from_this<Episode> {
 
   bool try_catalog_change(const Continuation& on_done) {
     Table& table = partitions_.front()->table;
-    if (try_index_change(workload_, table, on_done)) return true;
+    if (try_index_change(workload_, table, on_done) || try_tenant_removal(workload_, table.keyspace, on_done))
+      return true;
     if (!table.keyspace.is_changing && workload_.draw_feature(Feature::kRoles, 0.01)) {
       start_revocation(workload_, table.keyspace, on_done);
     } else if (table.name != "changing" || table.is_changing) {

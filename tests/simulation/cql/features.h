@@ -32,8 +32,9 @@ enum class Feature : uint8_t {
   kCounters,         // In the second keyspace.
   kExplicitTimestamps,
   kFaults,
-  kDiskLoss,  // With moves of replicas. Needs kFaults.
-  kFormat5,   // With a finalization in most runs.
+  kDiskLoss,       // With moves of replicas. Needs kFaults.
+  kFormat5,        // With a finalization in most runs.
+  kTenantRemoval,  // DROP KEYSPACE and DROP ROLE. Never drawn.
 };
 using Features = std::set<Feature>;
 
@@ -62,6 +63,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"explicit_timestamps", Feature::kExplicitTimestamps},
                                                             {"faults", Feature::kFaults},
                                                             {"disk_loss", Feature::kDiskLoss},
-                                                            {"format5", Feature::kFormat5}};
+                                                            {"format5", Feature::kFormat5},
+                                                            {"tenant_removal", Feature::kTenantRemoval}};
 
 }  // namespace tidemark::simulation::application

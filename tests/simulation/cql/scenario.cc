@@ -28,10 +28,17 @@ constexpr Duration kExpiryTime = 7s;
 Features draw_features(Simulator& simulator, const FeatureSelection& selection) {
   Features features = selection.required;
   for (const auto& [name, feature] : kFeaturesByName) {
-    if (feature == Feature::kEqualTimestamps || feature == Feature::kMixedTimestamps) continue;
+    if (feature == Feature::kEqualTimestamps || feature == Feature::kMixedTimestamps ||
+        feature == Feature::kTenantRemoval)
+      continue;
     const bool is_rare =
         feature == Feature::kFormat5 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
     if (simulator.draw_chance(is_rare ? 0.3 : 0.6) && !selection.excluded.contains(feature)) features.insert(feature);
+  }
+  if (features.contains(Feature::kTenantRemoval)) {
+    // The model has these only for keyspaces and tables that are never removed.
+    for (const Feature feature : {Feature::kUse, Feature::kHistory, Feature::kExplicitTimestamps, Feature::kEqualCalls})
+      features.erase(feature);
   }
   return features;
 }

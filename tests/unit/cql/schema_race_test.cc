@@ -2,12 +2,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cstring>
 #include <deque>
 
 #include "catalog/descriptor_records.h"
 #include "cql/schema/schema_executor.h"
 #include "cql/schema/table_compiler.h"
 #include "session_harness.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::cql {
 namespace {
@@ -286,6 +288,59 @@ TEST_F(SchemaRaceTest, GrantEndsWithItsKeyspace) {
   }
   run_as_admin("CREATE KEYSPACE shop");
   for (const auto& [text, error] : errors) EXPECT_EQ(run_statement(4, name, text), error);
+}
+
+// K1101.
+TEST_F(SchemaRaceTest, EndedGrantsDoNotAccumulate) {
+  const std::string creator = create_tenant();
+  const std::string grantee = create_tenant();
+  run_as_admin("GRANT CREATE ON ALL KEYSPACES TO " + creator);
+  cluster_.run_for(1s);
+  for (int index = 0; index < 220; ++index) {
+    ASSERT_EQ(run_statement(3, creator, fmt::format("CREATE KEYSPACE k{}", index)), absl::OkStatus());
+    run_as_admin(fmt::format("GRANT SELECT ON KEYSPACE k{} TO {}", index, grantee));
+    if (index >= 20) run_as_admin(fmt::format("DROP KEYSPACE k{}", index));
+  }
+  for (const std::string& name : {creator, grantee}) {
+    EXPECT_LT(load_role(name).value()->descriptor.grants_size(), 140);
+    for (int index = 0; index < 20; ++index)
+      EXPECT_EQ(run_statement(3, name, fmt::format("USE k{}", index)), absl::OkStatus());
+  }
+}
+
+// K6.
+TEST_F(SchemaRaceTest, DropThatHasStoppedTheWritesDoesNotUndoALaterCreation) {
+  for (const auto& [object, definition] :
+       {std::pair{"TABLE", "items (id int PRIMARY KEY)"}, std::pair{"KEYSPACE", "shop"}}) {
+    const std::string creation = fmt::format("CREATE {} IF NOT EXISTS {}", object, definition);
+    const std::string drop = fmt::format("DROP {} {}", object, std::string(definition, std::strcspn(definition, " ")));
+    run_as_admin(creation);
+    cluster_.run_for(2s);
+    cluster_.get_faults().unavailable_shard = ShardId{7};
+    const Result& stalled_drop = start_statement(4, "admin", drop);
+    cluster_.run_for(700ms);
+    const Result& later_creation = start_statement(3, "admin", creation);
+    cluster_.run_for(400ms);
+    cluster_.get_faults().unavailable_shard.reset();
+    EXPECT_EQ(await_status(stalled_drop), absl::OkStatus());
+    EXPECT_EQ(await_status(later_creation), absl::OkStatus());
+    EXPECT_EQ(run_statement(3, "admin", drop), absl::OkStatus()) << "the object must exist";
+  }
+}
+
+// The second creation is not recorded, because the first is less than 1 s old.
+TEST_F(SchemaRaceTest, StalledDropDoesNotUndoAnUnrecordedCreation) {
+  const std::string creation = "CREATE TABLE IF NOT EXISTS items (id int PRIMARY KEY)";
+  run_as_admin(creation);
+  cluster_.get_faults().drops_request = [](RegionIndex /*region*/, const catalog::PaxosRequest& request) {
+    return request.has_propose();
+  };
+  const Result& stalled_drop = start_statement(3, "admin", "DROP TABLE items");
+  cluster_.run_for(400ms);
+  run_as_admin(creation);
+  cluster_.get_faults().drops_request = nullptr;
+  await_status(stalled_drop).IgnoreError();
+  test::expect_open_bug("K6", run_statement(3, "admin", "DESCRIBE TABLE items").ok());
 }
 
 // F15.
