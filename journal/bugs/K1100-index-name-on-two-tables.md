@@ -20,3 +20,5 @@ handles several tables.
 ## Cost
 
 One more agreement and one more listing of the keyspace's tables, and one strong read fewer.
+On the reference WAN and a loaded machine, the median of five statements is 512 ms from east and 759 ms from europe. Release 0.6, which also lacks the
+later overlapping of steps, takes 512 and 705 ms.

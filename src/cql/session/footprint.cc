@@ -109,7 +109,8 @@ void Footprint::add_statement(const CompiledStatement& compiled) {
   if (!schema_access) return;
   (schema_access->action == kUse ? selects_keyspace : changes_schema) = true;
   const auto* alteration = std::get_if<AlterTableOptions>(&statement);
-  affects_writes = (alteration != nullptr && alteration->properties.contains("default_time_to_live")) ||
+  affects_writes = (alteration != nullptr && (alteration->properties.contains("default_time_to_live") ||
+                                              alteration->properties.contains("tombstone_gc"))) ||
                    std::holds_alternative<TruncateTable>(statement) || std::holds_alternative<DropTable>(statement) ||
                    std::holds_alternative<DropKeyspace>(statement);
 }

@@ -124,6 +124,7 @@ TEST_F(RequestSequencerTest, ExecutionWaitsExactlyForConflictingStatements) {
            {"DROP KEYSPACE other", kUpdate, false},
            {"DROP TYPE t", kUpdate, false},
            {"ALTER TABLE t WITH default_time_to_live = 1", kUpdate, true},
+           {"ALTER TABLE t WITH tombstone_gc = {'mode': 'timeout'}", kUpdate, true},  // K1103
            {"ALTER TABLE t WITH comment = ''", kUpdate, false},
            {kConditionalUpdate, "TRUNCATE t", true},
            {kConditionalUpdate, "TRUNCATE u", false},
