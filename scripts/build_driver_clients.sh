@@ -20,9 +20,10 @@ mkdir -p build/drivers
 cp --recursive --preserve=timestamps tests/drivers/. build/drivers
 cd build/drivers
 
-(cd go && export GOFLAGS=-buildvcs=false && go build -o client . && go build -o pairs/ ./pairs && go build -o load/ ./load) &
+(cd go && export GOFLAGS=-buildvcs=false && go build -o client . && go build -o pairs/ ./pairs && go build -o load/ ./load &&
+  go build -o recommended/ ./recommended) &
 process_ids=($!)
-(cd java && mvn --quiet --batch-mode dependency:copy-dependencies && javac -cp 'target/dependency/*' ./*.java pairs/*.java) &
+(cd java && mvn --quiet --batch-mode dependency:copy-dependencies && javac -cp 'target/dependency/*' ./*.java ./*/*.java) &
 process_ids+=($!)
 (cd node && npm install --silent --no-audit --no-fund) &
 process_ids+=($!)

@@ -1,0 +1,65 @@
+"""The Python settings of docs/drivers.md."""
+
+from collections.abc import Iterator
+from copy import copy
+from queue import SimpleQueue
+from typing import Any
+
+from cassandra import ConsistencyLevel
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, ResponseFuture, Session
+from cassandra.policies import (
+    ConstantReconnectionPolicy,
+    ConstantSpeculativeExecutionPolicy,
+    DCAwareRoundRobinPolicy,
+    RetryPolicy,
+    TokenAwarePolicy,
+)
+from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage
+from cassandra.query import BoundStatement, Statement
+
+
+class IdempotentRetryPolicy(RetryPolicy):
+    def on_request_error(self, query: Statement, consistency: int, error: Exception, retry_num: int) -> Any:
+        had_no_effect = isinstance(error, IsBootstrappingErrorMessage | OverloadedErrorMessage)
+        return self.RETRY_NEXT_HOST if had_no_effect or query.is_idempotent else self.RETHROW, None
+
+
+def record_pages(future: ResponseFuture) -> None:
+    """Keeps the rows of each answer with its paging state, which the driver overwrites at the next answer."""
+    if pages := getattr(future.query, "pages", None):
+        future.add_callback(lambda rows: pages.put((rows, future.result().paging_state)))
+
+
+def connect(hosts: list[str], port: int) -> Session:
+    profile = ExecutionProfile(
+        load_balancing_policy=TokenAwarePolicy(DCAwareRoundRobinPolicy("east")),
+        consistency_level=ConsistencyLevel.LOCAL_QUORUM,
+        retry_policy=IdempotentRetryPolicy(),
+        speculative_execution_policy=ConstantSpeculativeExecutionPolicy(delay=0.2, max_attempts=2),
+    )
+    session = Cluster(
+        hosts,
+        port,
+        execution_profiles={EXEC_PROFILE_DEFAULT: profile},
+        idle_heartbeat_interval=1,  # An idle session notices a closed connection only at a heartbeat.
+        reconnection_policy=ConstantReconnectionPolicy(1, max_attempts=None),
+    ).connect()
+    session.add_request_init_listener(record_pages)
+    return session
+
+
+def write_idempotent(session: Session, statement: BoundStatement) -> None:
+    statement.is_idempotent = True
+    session.execute(statement)
+
+
+def read_rows(session: Session, statement: BoundStatement) -> Iterator[Any]:
+    request, paging_state = copy(statement), None
+    request.is_idempotent = True
+    while True:
+        request.pages = SimpleQueue()
+        session.execute(request, paging_state=paging_state)
+        rows, paging_state = request.pages.get()
+        yield from rows
+        if paging_state is None:
+            return

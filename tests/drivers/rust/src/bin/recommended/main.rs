@@ -1,0 +1,55 @@
+//! Executes commands with the settings of docs/drivers.md. tests/support/recommended_clients.py describes them.
+
+mod settings;
+
+use scylla::client::session::Session;
+use scylla::client::session_builder::SessionBuilder;
+use scylla::statement::Consistency;
+use scylla::statement::prepared::PreparedStatement;
+use settings::{configure_session, execute_idempotent};
+use std::collections::HashMap;
+use std::error::Error;
+
+async fn execute_command(
+    session: &Session,
+    statements: &mut HashMap<String, PreparedStatement>,
+    line: &str,
+) -> Result<String, Box<dyn Error>> {
+    let fields: Vec<&str> = line.splitn(3, ' ').collect();
+    let (command, values, text) = (fields[0], (fields[1].parse::<i32>()?,), fields[2]);
+    if !statements.contains_key(text) {
+        statements.insert(text.to_string(), session.prepare(text).await?);
+    }
+    let mut statement = statements[text].clone();
+    if command == "read" {
+        statement.set_consistency(Consistency::Quorum);
+        let mut pages = Vec::new();
+        execute_idempotent(session, statement, values, |page| pages.push(page)).await?;
+        let mut ids = Vec::new();
+        for page in pages {
+            for row in page.into_rows_result()?.rows::<(i32,)>()? {
+                ids.push(row?.0.to_string());
+            }
+        }
+        return Ok(ids.join(" "));
+    }
+    if command == "write" {
+        execute_idempotent(session, statement, values, drop).await?;
+    } else {
+        session.execute_unpaged(&statement, values).await?;
+    }
+    Ok("ok".to_string())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = std::env::args().collect();
+    let builder = SessionBuilder::new().known_node(format!("{}:{}", arguments[1], arguments[2]));
+    let session = configure_session(builder).build().await?;
+    let mut statements = HashMap::new();
+    while let Some(line) = tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await? {
+        let output = execute_command(&session, &mut statements, &line?).await;
+        println!("{}", output.unwrap_or_else(|error| format!("error {error:?}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+"""The code of docs/drivers.md gives right answers with slow pages and failing nodes: F18 to F21, F71, F73 and F74."""
+
+import itertools
+import re
+import struct
+import textwrap
+from collections.abc import Iterator
+
+import pytest
+from cassandra import ConsistencyLevel
+from cassandra.cluster import Session
+from cassandra.query import SimpleStatement
+
+from drivers.python.recommended_settings import connect
+from support.cluster import REPLICATION, ROOT_DIRECTORY, LocalCluster
+from support.recommended_clients import RECOMMENDED_COMMANDS, execute_in_all, start_clients
+from support.waiting import wait_until
+
+ROW_COUNT = 11_000  # Three pages.
+BATCH_SIZE = 500
+EAST_INDEXES = (0, 3)
+# A round trip between regions then outlasts both speculative attempts' delays.
+WAN_DELAY_MILLIS = 230
+SELECT = "SELECT id FROM app.parcels WHERE depot = ?"
+INSERT = "INSERT INTO app.parcels (depot, id) VALUES (?, 0)"
+SOURCE_FILES = {
+    "go": "go/recommended/settings.go",
+    "hocon": "java/recommended/application.conf",
+    "java": "java/recommended/Settings.java",
+    "js": "node/recommended_settings.js",
+    "python": "python/recommended_settings.py",
+    "rust": "rust/src/bin/recommended/settings.rs",
+}
+
+
+@pytest.fixture
+def session(new_cluster: LocalCluster) -> Session:
+    """A session with a node of west, in a cluster with two nodes per region and the table app.parcels."""
+    new_cluster.start(node_count=6, loop_count=1)
+    session = new_cluster.connect_node(1)
+    session.execute(f"CREATE KEYSPACE app WITH replication = {REPLICATION}")
+    session.execute("CREATE TABLE app.parcels (depot int, id int, PRIMARY KEY (depot, id))")
+    return session
+
+
+def generate_keys(cluster: LocalCluster, session: Session, index: int) -> Iterator[int]:
+    """Yields the partition keys that a token-aware driver of east sends to node `index` first."""
+    for key in itertools.count():
+        replicas = session.cluster.metadata.get_replicas("app", struct.pack(">i", key))
+        if cluster.nodes[index].cql_host in [replica.address for replica in replicas]:
+            yield key
+
+
+def insert_parcels(session: Session, depot: int) -> None:
+    for offset in range(0, ROW_COUNT, BATCH_SIZE):
+        ids = range(offset, offset + BATCH_SIZE)
+        inserts = [f"INSERT INTO app.parcels (depot, id) VALUES ({depot}, {parcel_id});" for parcel_id in ids]
+        session.execute(f"BEGIN UNLOGGED BATCH {''.join(inserts)} APPLY BATCH")
+
+
+def check_parcels(answers: dict[str, str]) -> None:
+    expected = " ".join(map(str, range(ROW_COUNT)))
+    wrong_answers = {language: answer for language, answer in answers.items() if answer != expected}
+    assert {language: (len(answer.split()), answer[:300]) for language, answer in wrong_answers.items()} == {}
+
+
+def check_successes(answers: dict[str, str]) -> None:
+    assert answers == dict.fromkeys(RECOMMENDED_COMMANDS, "ok")
+
+
+def test_manual_shows_the_tested_code() -> None:
+    manual = (ROOT_DIRECTORY / "docs/drivers.md").read_text()
+    blocks = re.findall(r"^```(\w+)\n(.*?)^```", manual, re.DOTALL | re.MULTILINE)
+    assert sorted(language for language, _ in blocks) == sorted(SOURCE_FILES)
+    for language, block in blocks:
+        source = (ROOT_DIRECTORY / "tests/drivers" / SOURCE_FILES[language]).read_text()
+        assert textwrap.indent(block, "  " if language == "java" else "") in source, language
+
+
+def test_slow_pages_return_each_row_once(new_cluster: LocalCluster, session: Session) -> None:
+    insert_parcels(session, 0)
+    with start_clients(new_cluster) as clients:
+        check_parcels(execute_in_all(clients, "read", 0, SELECT))
+        new_cluster.run_local("degrade", "--nodes=0,3", f"--delay={WAN_DELAY_MILLIS}", "--wan-only")
+        streamed_answer = clients["node"].execute_command("stream", 0, SELECT)
+        check_parcels({**execute_in_all(clients, "read", 0, SELECT), "node stream": streamed_answer})
+
+
+def test_paused_node_fails_no_page_and_no_write(new_cluster: LocalCluster, session: Session) -> None:
+    depot = next(generate_keys(new_cluster, session, 0))
+    insert_parcels(session, depot)
+    with start_clients(new_cluster, contact_index=3) as clients:
+        check_successes(execute_in_all(clients, "write", depot, INSERT))
+        check_parcels(execute_in_all(clients, "read", depot, SELECT))
+        new_cluster.pause_nodes(0)
+        check_parcels(execute_in_all(clients, "read", depot, SELECT))
+        check_successes(execute_in_all(clients, "write", depot, INSERT))
+
+
+def test_killed_node_repeats_only_idempotent_statements(new_cluster: LocalCluster, session: Session) -> None:
+    session.execute("CREATE TABLE app.scans (id int PRIMARY KEY, total counter)")
+    increment = "UPDATE app.scans SET total = total + 1 WHERE id = ?"
+    keys = generate_keys(new_cluster, session, 0)
+    first_key = next(keys)
+    keys_by_language = dict(zip(RECOMMENDED_COMMANDS, keys, strict=False))
+
+    def read_totals(level: int) -> dict[str, int]:
+        totals = dict(session.execute(SimpleStatement("SELECT id, total FROM app.scans", consistency_level=level)))
+        return {language: totals.get(key, 0) for language, key in keys_by_language.items()}
+
+    with start_clients(new_cluster, contact_index=3) as clients:
+        check_successes(execute_in_all(clients, "execute", first_key, increment))
+        check_successes(execute_in_all(clients, "write", first_key, INSERT))
+        # The other regions receive the increments of node 0, which gets their acknowledgements late.
+        new_cluster.run_local("degrade", "--nodes=0", "--delay=1000", "--direction=incoming")
+        for language, client in clients.items():
+            client.send_command("execute", keys_by_language[language], increment)
+            client.send_command("write", first_key, INSERT)
+        wait_until(lambda: any(read_totals(ConsistencyLevel.ONE).values()), "west has an increment")
+        new_cluster.kill_nodes(0)
+        answers = {language: client.read_answer() for language, client in clients.items()}
+        check_successes({language: client.read_answer() for language, client in clients.items()})
+    totals = read_totals(ConsistencyLevel.QUORUM)
+    assert {language: total for language, total in totals.items() if total > 1} == {}
+    assert all(totals[language] == 1 for language, answer in answers.items() if answer == "ok")
+
+
+def test_no_other_region_serves_a_client(new_cluster: LocalCluster, session: Session) -> None:
+    with start_clients(new_cluster) as clients:
+        check_successes(execute_in_all(clients, "write", 0, INSERT))
+        new_cluster.kill_nodes(*EAST_INDEXES)
+        answers = execute_in_all(clients, "write", 0, INSERT)
+        assert [language for language, answer in answers.items() if not answer.startswith("error")] == []
+        new_cluster.restart_nodes(*EAST_INDEXES)
+        wait_until(lambda: set(execute_in_all(clients, "write", 0, INSERT).values()) == {"ok"}, "all have reconnected")
+
+
+def test_idle_python_session_replaces_closed_connections(new_cluster: LocalCluster, session: Session) -> None:
+    idle_session = connect([new_cluster.nodes[0].cql_host], new_cluster.cql_port)
+    with idle_session.cluster:
+
+        def count_open_connections() -> int:
+            return sum(pool["open_count"] for pool in idle_session.get_pool_state().values())
+
+        wait_until(lambda: count_open_connections() == len(EAST_INDEXES), "it has connected")
+        new_cluster.kill_nodes(*EAST_INDEXES)
+        wait_until(lambda: count_open_connections() == 0, "its connections are closed")
+        new_cluster.restart_nodes(*EAST_INDEXES)
+        # The default heartbeat comes after 30 s.
+        wait_until(lambda: count_open_connections() == len(EAST_INDEXES), "it has reconnected", timeout_seconds=20)
+        idle_session.execute("INSERT INTO app.parcels (depot, id) VALUES (0, 0)")
+
+
+def test_java_client_prepares_again_for_new_types(new_cluster: LocalCluster, session: Session) -> None:
+    insert = "INSERT INTO app.staging (id, weight) VALUES (?, 1)"
+    select = "SELECT weight FROM app.staging WHERE id = ?"
+    session.execute("CREATE TABLE app.staging (id int PRIMARY KEY, weight double)")
+    with start_clients(new_cluster, ["java"]) as clients:
+        assert clients["java"].execute_command("read", 0, select) == ""
+        session.execute("DROP TABLE app.staging")
+        session.execute("CREATE TABLE app.staging (id int PRIMARY KEY, weight int)")
+        assert clients["java"].execute_command("write", 0, insert) == "ok"
+        assert clients["java"].execute_command("read", 0, select).startswith("error")
+        assert clients["java"].execute_command("prepare-again", 0, select) == "ok"
+        assert clients["java"].execute_command("read", 0, select) == "1"
