@@ -1,9 +1,12 @@
-"""The code of docs/drivers.md gives right answers with slow pages and failing nodes: F18 to F21, F71, F73 and F74."""
+"""The code of docs/drivers.md gives right answers with slow pages and failing nodes: F18 to F21, and F71 to F74."""
 
 import itertools
+import os
 import re
+import signal
 import struct
 import textwrap
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -95,6 +98,21 @@ def test_paused_node_fails_no_page_and_no_write(new_cluster: LocalCluster, sessi
         new_cluster.pause_nodes(0)
         check_parcels(execute_in_all(clients, "read", depot, SELECT))
         check_successes(execute_in_all(clients, "write", depot, INSERT))
+
+
+def test_failed_speculative_attempt_fails_no_call(new_cluster: LocalCluster, session: Session) -> None:
+    depot = next(generate_keys(new_cluster, session, 0))
+    insert_parcels(session, depot)
+    with start_clients(new_cluster) as clients:
+        check_parcels(execute_in_all(clients, "read", depot, SELECT))
+        new_cluster.run_local("degrade", "--nodes=0", f"--delay={WAN_DELAY_MILLIS}", "--wan-only")
+        new_cluster.pause_nodes(3)
+        for client in clients.values():
+            client.send_command("read", depot, SELECT)
+        time.sleep(0.3)  # Node 0 is still working on the first attempts, and node 3 holds the second ones.
+        assert (process_id := new_cluster.nodes[3].pid)
+        os.kill(process_id, signal.SIGKILL)
+        check_parcels({language: client.read_answer() for language, client in clients.items()})
 
 
 def test_killed_node_repeats_only_idempotent_statements(new_cluster: LocalCluster, session: Session) -> None:

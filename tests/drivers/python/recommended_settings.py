@@ -14,14 +14,26 @@ from cassandra.policies import (
     RetryPolicy,
     TokenAwarePolicy,
 )
+from cassandra.pool import Host
 from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage
 from cassandra.query import BoundStatement, Statement
+
+
+class RepeatingPolicy(TokenAwarePolicy):
+    """Repeats the nodes, because a retry that finds no further node fails the call while other attempts run."""
+
+    def make_query_plan(self, working_keyspace: str | None = None, query: Statement | None = None) -> Iterator[Host]:
+        for _ in range(4):
+            yield from super().make_query_plan(working_keyspace, query)
 
 
 class IdempotentRetryPolicy(RetryPolicy):
     def on_request_error(self, query: Statement, consistency: int, error: Exception, retry_num: int) -> Any:
         had_no_effect = isinstance(error, IsBootstrappingErrorMessage | OverloadedErrorMessage)
         return self.RETRY_NEXT_HOST if had_no_effect or query.is_idempotent else self.RETHROW, None
+
+    def on_unavailable(self, query: Statement, retry_num: int, **details: object) -> Any:
+        return self.RETRY_NEXT_HOST if retry_num < 4 else self.RETHROW, None
 
 
 def record_pages(future: ResponseFuture) -> None:
@@ -32,7 +44,7 @@ def record_pages(future: ResponseFuture) -> None:
 
 def connect(hosts: list[str], port: int) -> Session:
     profile = ExecutionProfile(
-        load_balancing_policy=TokenAwarePolicy(DCAwareRoundRobinPolicy("east")),
+        load_balancing_policy=RepeatingPolicy(DCAwareRoundRobinPolicy("east")),
         consistency_level=ConsistencyLevel.LOCAL_QUORUM,
         retry_policy=IdempotentRetryPolicy(),
         speculative_execution_policy=ConstantSpeculativeExecutionPolicy(delay=0.2, max_attempts=2),
