@@ -299,6 +299,7 @@ class LoopShardHost final : public ShardHost {
       checkpointer_.run_cycle();
       if (++tick_count_ % kTicksPerWaitWarning == 0) warn_of_waiting_replicas();
       lease_keeper_.handle_tick();
+      read_coordinator_.handle_tick();
       witness_server_.remove_unused_tokens();
       tick_replicas(0);
     });

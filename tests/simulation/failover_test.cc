@@ -93,6 +93,30 @@ TEST_F(FailoverTest, WriteOutlastsReadLeaseOfUnreachableHome) {
   EXPECT_GT(worst.write, 80ms + replication::kRenewalMargin);
 }
 
+// K1223.
+TEST_F(FailoverTest, RegionalProbesStartOnceThePublicationsOfThePreviousReleaseHaveExpired) {
+  get_node(1).crash_node(false);
+  int regional_count = 0;
+  cluster_.network.edit_message = [&](const Route& route, std::string& message) {
+    replication::ReadRequestMessage read;
+    const bool is_read = route.protocol == Protocol::kReplication &&
+                         static_cast<MessageType>(message.front()) == MessageType::kReadRequest &&
+                         replication::decode_body(std::string_view(message).substr(1), read);
+    regional_count += is_read && read.regional ? 1 : 0;
+  };
+  const auto read_for = [&](Duration duration) {
+    for (const Duration end_time = simulator_.get_time() + duration; simulator_.get_time() < end_time;)
+      ASSERT_EQ(read_value(4, "key", ReadLevel::kRegional).outcome, Outcome::kSuccess);
+  };
+  read_for(5s);
+  for (const auto& node : cluster_.nodes) node->format_gate.advance_format(format::kNewestFormat);
+  read_for(2800ms);
+  EXPECT_EQ(regional_count, 0);
+  read_for(2s);
+  EXPECT_GT(regional_count, 0);
+  cluster_.network.edit_message = nullptr;
+}
+
 class RegionalFailoverTest : public FailoverTest {
  protected:
   [[nodiscard]] format::FormatVersion get_format() const override { return format::kNewestFormat; }

@@ -56,7 +56,7 @@ void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string 
   read.was_sent_directly = is_direct;
   raise_vector(read.floor, positions);
   if (level == ReadLevel::kStrong) return start_probing(id, read);
-  read.is_regional = context_.format_gate.is_active(format::kFormat6);
+  read.is_regional = regional_start_time_ && read.start_time >= *regional_start_time_;
   if (level != ReadLevel::kUnprobed && shard.needs_probe()) {
     const bool is_floor_lost = shard.probe_demand > shard.satisfied_probe_demand;
     if (!shard.receipt_floor.is_empty() && shard.receipt_floor.list_vectors().empty()) return start_probing(id, read);
@@ -79,6 +79,13 @@ std::optional<std::string> ReadCoordinator::read_directly(RequestId id, ShardId 
   direct_read_id_ = 0;
   if (direct_rows_) raise_vector(shard.floor, direct_visible_);
   return std::exchange(direct_rows_, std::nullopt);
+}
+
+// A RegionalProbe relies on publications at two replicas, and those of release 0.6 reach only the home replica. After
+// kMaxForeignWriteLag, a read reflects such a write anyway.
+void ReadCoordinator::handle_tick() {
+  if (!regional_start_time_ && context_.format_gate.is_active(format::kFormat6))
+    regional_start_time_ = context_.scheduler.get_time() + kMaxForeignWriteLag;
 }
 
 void ReadCoordinator::start_probing(RequestId id, Read& read) {

@@ -26,6 +26,7 @@ class ReadCoordinator {
   void handle_probe_reply(NodeId sender_id, const ProbeReplyMessage& reply);
   void handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply, std::string rows);
   void handle_open_writes(const OpenWritesReplyMessage& reply);
+  void handle_tick();
 
  private:
   // The result of ReadMode::kSelfProbed.
@@ -87,6 +88,7 @@ class ReadCoordinator {
   RequestId direct_read_id_ = 0;  // Nonzero inside read_directly.
   std::optional<std::string> direct_rows_;
   Vector direct_visible_{};
+  std::optional<MonotonicTime> regional_start_time_;  // From then on, reads send RegionalProbes.
   RequestTable<Read> reads_;
   LatencyEstimate read_latency_;  // Of reads without a probe that the home replica answered.
 };

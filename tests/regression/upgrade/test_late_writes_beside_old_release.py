@@ -1,10 +1,16 @@
 """Late writes without a conflict must succeed during an upgrade (P4.3, P13.3)."""
 
+import itertools
+
+import pytest
+
 from support.cluster import LocalCluster
+from support.file_damage import read_metric
 from support.item_table import make_insert, open_calibrated_client
 from support.promises import check_promise
 from support.release_clusters import insert_items, start_release_cluster, switch_release
 from support.stamped_client import ACKNOWLEDGED, get_outcome, get_wall_micros
+from support.waiting import wait_until
 
 STORED_ROW_COUNT = 4000
 ROWS_PER_BATCH = 20
@@ -41,3 +47,20 @@ def test_late_inserts_succeed_beside_old_replicas(new_cluster: LocalCluster) -> 
     start_mixed_cluster(new_cluster)
     errors = send_late_bursts(new_cluster)
     check_promise(len(errors), 0, f"inserts of new keys that failed with {set(errors)}")
+
+
+@pytest.mark.parametrize("upgraded_indexes", [(0,), (1, 2)])
+def test_replicas_answer_the_late_write_checks_of_the_other_release(
+    new_cluster: LocalCluster, upgraded_indexes: tuple[int, ...]
+) -> None:
+    """K1224. A late write is uncontested once a replica of another region has answered its check."""
+    start_release_cluster(new_cluster)
+    switch_release(new_cluster, *upgraded_indexes)
+    keys = itertools.count()
+    with open_calibrated_client(new_cluster, 0) as client:
+
+        def is_late_write_uncontested() -> bool:
+            get_outcome(client.send_statement(make_insert(next(keys), "late"), timestamp_micros=get_wall_micros(-0.3)))
+            return read_metric(new_cluster, 0, "uncontested_late_writes_total") > 0
+
+        wait_until(is_late_write_uncontested, "a late write needs no search")
