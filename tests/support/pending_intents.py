@@ -3,14 +3,17 @@
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 
-from support.cluster import BINARY, LocalCluster, Node
+from support.cluster import LocalCluster, Node
 from support.file_damage import LOG_SEGMENTS
 from support.item_table import open_calibrated_client, run_statement
-from support.releases import NEW_FORMAT, finalize_upgrade, get_old_binary
+from support.releases import NEW_FORMAT, finalize_upgrade, get_old_binary, upgrade_from_old_format
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 from support.waiting import wait_until
 
 INTENT_PARTITION_KEY = b"batches"
+# The last format without seals, and the release that logs intents without a reservation.
+UNSEALED_FORMAT = 4
+UNRESERVED_RELEASE_FORMAT = 3
 # The pending windows of a node with four loops hold about 850 intents of 5 KB. It refuses further ones.
 MIN_LARGE_INTENT_COUNT = 700
 
@@ -39,16 +42,17 @@ def send_in_partition(cluster: LocalCluster, texts: Sequence[str]) -> None:
 def abandon_batches(
     cluster: LocalCluster, values_by_keys: Mapping[range, str], min_intent_count: int, recovery_format: int
 ) -> None:
-    """Leaves the logged batches to this release's recovery in `recovery_format`. The cluster must be in OLD_FORMAT.
+    """Leaves the logged batches to this release's recovery in `recovery_format`. Requires UNSEALED_FORMAT.
 
     A partition fails this release's batches at their reservations, and its delay cannot span hundreds of those. So node
-    0 runs the previous release, which has no reservations, until it has logged the intents.
+    0 runs release 0.5, which has no reservations, until it has logged the intents.
     """
-    cluster.restart_nodes(0, binary=get_old_binary())
+    cluster.restart_nodes(0, binary=get_old_binary(UNRESERVED_RELEASE_FORMAT))
     send_in_partition(cluster, [make_update_batch("BATCH", keys, value) for keys, value in values_by_keys.items()])
     assert count_logged_intents(cluster.nodes[0]) >= min_intent_count
-    cluster.restart_nodes(0, binary=BINARY, wait=False)
+    cluster.restart_nodes(0, binary=get_old_binary(), wait=False)
     cluster.heal_partitions()
+    upgrade_from_old_format(cluster)
     if recovery_format == NEW_FORMAT:
         finalize_upgrade(cluster, index=1)
 

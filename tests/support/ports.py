@@ -24,9 +24,9 @@ def bind_port(port: int) -> socket.socket:
 
 
 @contextmanager
-def reserve_ports() -> Iterator[int]:
+def reserve_ports(base_port: int = BASE_PORT, range_count: int = RANGE_COUNT) -> Iterator[int]:
     """Yields the first of RANGE_SIZE - 1 free ports. A listener on the last port of the range is the reservation."""
-    for first_port in range(BASE_PORT, BASE_PORT + RANGE_COUNT * RANGE_SIZE, RANGE_SIZE):
+    for first_port in range(base_port, base_port + range_count * RANGE_SIZE, RANGE_SIZE):
         with ExitStack() as stack:
             try:
                 stack.enter_context(bind_port(first_port + RANGE_SIZE - 1))
@@ -36,4 +36,4 @@ def reserve_ports() -> Iterator[int]:
                 continue
             yield first_port
             return
-    raise RuntimeError(f"no free port range at TIDEMARK_TEST_BASE_PORT={BASE_PORT}")
+    raise RuntimeError(f"no free port range from base_port={base_port}; see TIDEMARK_TEST_BASE_PORT")

@@ -99,7 +99,6 @@ def upgrade_to_old_format(cluster: LocalCluster, *down_indexes: int, **options: 
     flags = [f"--down-node={cluster.nodes[index].node_id}" for index in down_indexes]
     finalize_upgrade(cluster, *flags, index=indexes[0])
     while (active_format := read_active_format(cluster, indexes[0])) < OLD_FORMAT:
-        cluster.close_sessions()
         cluster.restart_nodes(*indexes, binary=get_old_binary(active_format), **options)
         finalize_upgrade(cluster, *flags, index=indexes[0])
 

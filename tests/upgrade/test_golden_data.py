@@ -5,6 +5,7 @@ import subprocess
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from cassandra import ConsistencyLevel, Unauthorized
 from cassandra.query import SimpleStatement
 
 from support.cluster import BINARY, LocalCluster
+from support.ports import reserve_ports
 from support.releases import (
     PREVIOUS_RELEASE,
     RELEASES,
@@ -106,6 +108,7 @@ def start_this_release_after_long_outage(cluster: LocalCluster, config: Mapping[
 )
 def test_golden_data_is_readable_before_and_after_conversion(
     new_cluster: LocalCluster,
+    request: pytest.FixtureRequest,
     release: str,
     start_cluster: Callable[[LocalCluster, Mapping[str, object]], dict[str, str]],
 ) -> None:
@@ -114,9 +117,19 @@ def test_golden_data_is_readable_before_and_after_conversion(
     archive = Path(__file__).parent / "golden" / f"{release}.tar.xz"
     subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive], cwd=cluster.directory, check=True)
     expected = json.loads((cluster.directory / "expected.json").read_text())
-    # The stored cluster record names other ports. Without it, a node derives the record from its configuration.
-    for index in range(3):
-        (cluster.directory / f"node{index}/data/state/cluster-record").unlink()
+    if "cql_port" in expected:
+        stack = ExitStack()
+        request.addfinalizer(stack.close)
+        cluster.cql_port = wait_until(
+            lambda: stack.enter_context(reserve_ports(expected["cql_port"], range_count=1)),
+            "no other run uses the ports of the golden data",
+            600,
+            ignored_errors=(RuntimeError,),
+        )
+    else:
+        # The stored cluster record names other ports. Without it, a node derives the record from its configuration.
+        for index in range(3):
+            (cluster.directory / f"node{index}/data/state/cluster-record").unlink()
     environment = start_cluster(cluster, expected["config"])
     expected_error = None if start_cluster is start_after_short_outage else "confirm the time with `tidemark recover`"
     credentials = tuple(expected["reader"])

@@ -7,7 +7,7 @@ import pytest
 from support.cluster import BINARY, LocalCluster, run_tidemark
 from support.faulty_disk import FaultyDisk
 from support.recovery import check_all_nodes, run_recover, wait_for_reason, write_sample_rows
-from support.releases import get_old_binary, read_upgrade_status, start_old_cluster
+from support.releases import NEW_RELEASE, get_old_binary, read_upgrade_status, start_old_cluster
 from support.row_writer import REQUEST_ERRORS, RowWriter
 from support.waiting import wait_until
 
@@ -55,6 +55,11 @@ def test_lost_disk_and_power_loss_of_a_peer_lose_no_write(
     cluster.restart_nodes(0, 1, *([2] if does_empty_node_run else []), wait=False)
     wait_for_reason(cluster, 0, "wait for node 3; if one is lost, see `tidemark recover`")
 
+    old_indexes = [node.index for node in cluster.read_status() if node.pid and node.index not in upgraded_indexes]
+    if old_indexes:
+        result = cluster.run_admin("recover", "--yes", check=False)
+        assert result.returncode == 1 and f"on release {NEW_RELEASE}" in result.stdout
+        cluster.restart_nodes(*old_indexes, binary=BINARY, wait=False)
     report = run_recover(cluster, "--yes")
     assert report["is_applied"] and all("lose no write" in problem["summary"] for problem in report["problems"])
     writer.check_rows(cluster, 1)
@@ -64,16 +69,22 @@ def test_lost_disk_and_power_loss_of_a_peer_lose_no_write(
     check_rollback(cluster, writer)
 
 
-@pytest.mark.parametrize("is_command_old", [False, True])
-def test_single_copy_on_the_old_release_continues(new_cluster: LocalCluster, is_command_old: bool) -> None:
+def test_single_copy_on_the_old_release_continues_after_the_named_restarts(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     writer = start_mixed_cluster(cluster, (1, 2))
     cluster.wipe_disk(1)
     cluster.wipe_disk(2)
     cluster.restart_nodes(1, 2, wait=False)
     wait_for_reason(cluster, 1, "see `tidemark recover`")
-    binary = get_old_binary() if is_command_old else BINARY
-    arguments = ("recover", "--yes", "--admin", cluster.nodes[0].admin_url)
-    wait_until(lambda: run_tidemark(*arguments, binary=binary), "the recovery succeeds", ignored_errors=(RuntimeError,))
-    assert read_upgrade_status(cluster)["is_rollback_possible"]
-    check_rollback(cluster, writer)
+    for flags in ([], ["--remove-absent-nodes"]):
+        result = cluster.run_admin("recover", "--yes", *flags, check=False)
+        assert result.returncode == 1 and f"Restart nodes 1 on release {NEW_RELEASE}" in result.stdout
+
+    cluster.restart_nodes(0, binary=BINARY, wait=False)
+    result = run_tidemark(
+        "recover", "--yes", "--admin", cluster.nodes[0].admin_url, binary=get_old_binary(), check=False
+    )
+    assert result.returncode == 1 and read_upgrade_status(cluster)["is_rollback_possible"], result
+    run_recover(cluster, "--yes")
+    check_all_nodes(cluster, writer)
+    assert not read_upgrade_status(cluster)["is_rollback_possible"]

@@ -254,7 +254,7 @@ absl::StatusOr<std::vector<Problem>> find_blocked_shards(const ClusterSurvey& su
   for (const auto& [table_id, description] : list_table_losses(survey, options, shards))
     problem.summary += fmt::format("\nThe export CANNOT RESTORE all of table id {:016x}: {}.", table_id, description);
   for (const std::string& note : shards.notes) problem.summary += "\n" + note;
-  if (survey.record.active_format() < format::kFormat5 && absl::c_any_of(list_plans(shards), forks_history)) {
+  if (survey.record.active_format() < format::kNewestFormat && absl::c_any_of(list_plans(shards), forks_history)) {
     problem.summary +=
         "\nAfterwards NO NODE CAN BE ROLLED BACK; complete the upgrade with `tidemark upgrade finalize`.";
   }

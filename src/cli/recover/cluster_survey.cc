@@ -53,7 +53,7 @@ absl::StatusOr<ClusterSurvey> survey_members(const AdminClient& client, const cl
 std::set<uint32_t> ClusterSurvey::list_old_release_nodes() const {
   std::set<uint32_t> node_ids;
   for (const auto& [node_id, identity] : identities) {
-    if (identity.newest_format() < format::kFormat5) node_ids.insert(node_id);
+    if (identity.newest_format() < format::kNewestFormat) node_ids.insert(node_id);
   }
   return node_ids;
 }

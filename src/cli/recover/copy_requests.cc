@@ -14,11 +14,11 @@ using replication::proto::RecoveryPlan;
 constexpr uint32_t kShardsPerCatalogRequest = 16;
 constexpr size_t kMaxPlanRequestBytes = size_t{16} << 20;
 
-// Release 0.5 would merge a forked catalog or cluster record, so it must never open these directories again.
+// The lost writes may include a finalization, and a node that returns with it would stop the previous release.
 absl::Status end_rollback(const ClusterSurvey& survey) {
-  if (survey.record.active_format() >= format::kFormat5) return absl::OkStatus();
+  if (survey.record.active_format() >= format::kNewestFormat) return absl::OkStatus();
   server::RequireFormatRequest request;
-  request.set_format(format::kFormat5);
+  request.set_format(format::kNewestFormat);
   return survey.post_to_members(survey.list_running_nodes(), "/v1/node/require-format", server::encode_json(request))
       .status();
 }

@@ -111,7 +111,7 @@ absl::StatusOr<CopyReports> report_copies(const NodeHandles& node, const google:
 }
 
 absl::StatusOr<CopyReports> recover_copies(const NodeHandles& node, const RecoveryPlans& request) {
-  if (request.newest_format() < format::kFormat5) {
+  if (request.newest_format() < format::kNewestFormat) {
     return absl::FailedPreconditionError(
         fmt::format("use the `tidemark recover` of release {}, which this node runs", format::kReleaseName));
   }

@@ -7,9 +7,15 @@ import pytest
 
 from support.cluster import LocalCluster
 from support.item_table import find_shard_keys
-from support.pending_intents import MIN_LARGE_INTENT_COUNT, abandon_batches, make_update_batch, wait_for_recovered_rows
+from support.pending_intents import (
+    MIN_LARGE_INTENT_COUNT,
+    UNSEALED_FORMAT,
+    abandon_batches,
+    make_update_batch,
+    wait_for_recovered_rows,
+)
 from support.promises import check_promise
-from support.releases import NEW_FORMAT, OLD_FORMAT
+from support.releases import NEW_FORMAT, OLD_FORMAT, get_old_binary
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome
 from support.stamped_statements import CREATE_KEYSPACE, run_statements
 from support.waiting import wait_until
@@ -27,8 +33,10 @@ def create_table(client: StampedClient, keyspace: str) -> None:
 @pytest.mark.parametrize("recovery_format", [OLD_FORMAT, NEW_FORMAT])
 def test_recovery_on_narrow_links_lets_other_writes_succeed(new_cluster: LocalCluster, recovery_format: int) -> None:
     cluster = new_cluster
-    config = {"cluster.initial_format": OLD_FORMAT}
-    cluster.start("--bandwidth", 100, wan="reference", loop_count=4, memory_mib=2048, config=config)
+    config = {"cluster.initial_format": UNSEALED_FORMAT}
+    cluster.start(
+        "--bandwidth", 100, binary=get_old_binary(), wan="reference", loop_count=4, memory_mib=2048, config=config
+    )
     with StampedClient(cluster.nodes[0]) as client:
         for keyspace in ("app", "other"):
             create_table(client, keyspace)

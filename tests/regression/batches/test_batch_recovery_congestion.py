@@ -5,10 +5,11 @@ import time
 
 import pytest
 
-from support.cluster import LocalCluster
+from support.cluster import BINARY, LocalCluster
 from support.item_table import create_item_table, make_insert
 from support.pending_intents import (
     MIN_LARGE_INTENT_COUNT,
+    UNSEALED_FORMAT,
     abandon_batches,
     make_update_batch,
     send_in_partition,
@@ -16,7 +17,7 @@ from support.pending_intents import (
 )
 from support.promises import check_promise
 from support.recovery_accidents import poll_result
-from support.releases import NEW_FORMAT, OLD_FORMAT
+from support.releases import NEW_FORMAT, OLD_FORMAT, get_old_binary
 from support.shard_requests import send_statements
 from support.stamped_client import ACKNOWLEDGED
 
@@ -28,7 +29,16 @@ MIN_SMALL_INTENT_COUNT = 8000  # Of 9,127: one per batch and shard.
 
 def start_narrow_cluster(cluster: LocalCluster, initial_format: int) -> None:
     config = {"cluster.initial_format": initial_format}
-    cluster.start("--bandwidth", BANDWIDTH_MBIT, wan="reference", loop_count=LOOP_COUNT, memory_mib=1024, config=config)
+    binary = BINARY if initial_format == NEW_FORMAT else get_old_binary()
+    cluster.start(
+        "--bandwidth",
+        BANDWIDTH_MBIT,
+        binary=binary,
+        wan="reference",
+        loop_count=LOOP_COUNT,
+        memory_mib=1024,
+        config=config,
+    )
     create_item_table(cluster)
 
 
@@ -51,7 +61,7 @@ def accepts_most_writes(cluster: LocalCluster) -> bool:
 
 @pytest.mark.parametrize("recovery_format", [OLD_FORMAT, NEW_FORMAT])
 def test_writes_succeed_after_batch_recovery_on_narrow_links(new_cluster: LocalCluster, recovery_format: int) -> None:
-    start_narrow_cluster(new_cluster, OLD_FORMAT)
+    start_narrow_cluster(new_cluster, UNSEALED_FORMAT)
     values_by_keys = make_values_by_keys(batch_count=200, row_count=50, value_bytes=20)
     abandon_batches(new_cluster, values_by_keys, MIN_SMALL_INTENT_COUNT, recovery_format)
     time.sleep(40)  # The recovery starts within 20 s.
@@ -61,7 +71,7 @@ def test_writes_succeed_after_batch_recovery_on_narrow_links(new_cluster: LocalC
 
 @pytest.mark.parametrize("recovery_format", [OLD_FORMAT, NEW_FORMAT])
 def test_batch_recovery_lets_congested_links_drain(new_cluster: LocalCluster, recovery_format: int) -> None:
-    start_narrow_cluster(new_cluster, OLD_FORMAT)
+    start_narrow_cluster(new_cluster, UNSEALED_FORMAT)
     values_by_keys = make_values_by_keys(batch_count=100, row_count=10, value_bytes=5000)
     abandon_batches(new_cluster, values_by_keys, MIN_LARGE_INTENT_COUNT, recovery_format)
     time.sleep(25)  # The recovery starts within 20 s.

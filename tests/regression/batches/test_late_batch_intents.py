@@ -1,21 +1,16 @@
 """A logged batch whose intents replicate late is not applied in part while their origin is down (K41)."""
 
-import os
 import secrets
-import signal
 import time
-
-import pytest
 
 from support.cluster import BINARY, LocalCluster, Node
 from support.file_damage import LOG_SEGMENTS
 from support.item_table import find_shard_keys, make_insert
-from support.pending_intents import send_in_partition
+from support.pending_intents import UNRESERVED_RELEASE_FORMAT, UNSEALED_FORMAT, send_in_partition
 from support.promises import check_promise
-from support.releases import OLD_FORMAT, finalize_upgrade, get_old_binary
+from support.releases import finalize_upgrade, get_old_binary, start_old_cluster, upgrade_to_old_format
 from support.stamped_client import StampedClient
 from support.stamped_statements import CREATE_KEYSPACE, run_statements
-from support.waiting import wait_until
 
 BATCH_COUNT = 5
 FIRST_KEYS = find_shard_keys(7, BATCH_COUNT)
@@ -32,9 +27,9 @@ def count_intents(node: Node) -> int:
 
 
 def isolate_intents(cluster: LocalCluster) -> None:
-    """Partitions node 0 with all intents. It logs them as the previous release, which needs no reservation first."""
-    cluster.start(wan="none", loop_count=1, memory_mib=256, config={"cluster.initial_format": OLD_FORMAT})
-    cluster.restart_nodes(0, binary=get_old_binary())
+    """Partitions node 0 with all intents. It logs them as release 0.5, which needs no reservation first."""
+    start_old_cluster(cluster, UNSEALED_FORMAT, wan="none", loop_count=1, memory_mib=256)
+    cluster.restart_nodes(0, binary=get_old_binary(UNRESERVED_RELEASE_FORMAT))
     with StampedClient(cluster.nodes[0]) as origin:
         run_statements(origin, CREATE_KEYSPACE % "app")
         run_statements(origin, "CREATE TABLE IF NOT EXISTS app.items (id int PRIMARY KEY, value text)")
@@ -46,6 +41,9 @@ def isolate_intents(cluster: LocalCluster) -> None:
     ]
     send_in_partition(cluster, texts)
     assert [count_intents(node) for node in cluster.nodes] == [2 * BATCH_COUNT, 0, 0]
+    cluster.kill_nodes(0)
+    upgrade_to_old_format(cluster, 0)
+    cluster.restart_nodes(1, 2, binary=BINARY)
     cluster.restart_nodes(0, binary=BINARY, wait=False)
     cluster.read_status()
 
@@ -57,35 +55,8 @@ def close_second_shard(survivor: StampedClient) -> None:
         time.sleep(1)
 
 
-@pytest.mark.parametrize("is_recovery_running", [False, True])
-def test_batch_is_atomic_without_origin_of_late_intent(new_cluster: LocalCluster, is_recovery_running: bool) -> None:
-    cluster = new_cluster
-    isolate_intents(cluster)
-    with StampedClient(cluster.nodes[1]) as survivor:
-        close_second_shard(survivor)
-        # Healing also ends a degradation, so node 0 is paused until the delay applies.
-        cluster.pause_nodes(0)
-        cluster.reset_links()
-        cluster.heal_partitions()
-        cluster.degrade_nodes(0, delay=200)
-        cluster.resume_nodes(0)
-        wait_until(lambda: max(map(count_intents, cluster.nodes[1:])) >= 2 * BATCH_COUNT, "the intents have replicated")
-        if is_recovery_running:
-            wait_until(lambda: count_rows(survivor, FIRST_KEYS), "the recovery has written a part")
-        assert cluster.nodes[0].pid
-        os.kill(cluster.nodes[0].pid, signal.SIGKILL)
-        time.sleep(10 if is_recovery_running else 35)
-        second_count = count_rows(survivor, SECOND_KEYS)
-        check_promise(second_count, count_rows(survivor, FIRST_KEYS), "second rows of the batches with a first row")
-        cluster.heal_partitions()
-        cluster.restart_nodes(0)
-        wait_until(
-            lambda: count_rows(survivor, FIRST_KEYS + SECOND_KEYS) == 2 * BATCH_COUNT, "all batches are complete"
-        )
-
-
 def test_batch_is_atomic_after_its_origin_is_sealed(new_cluster: LocalCluster) -> None:
-    """In the new format the other replicas seal the isolated stream, which voids the intents."""
+    """The other replicas seal the isolated stream, which voids the intents."""
     cluster = new_cluster
     isolate_intents(cluster)
     finalize_upgrade(cluster, "--down-node", cluster.nodes[0].node_id, index=1)

@@ -6,7 +6,6 @@ from support.cluster import LocalCluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
 from support.promises import check_promise
 from support.release_clusters import start_release_cluster, switch_release
-from support.releases import finalize_upgrade
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
 from support.time_servers import wait_for_timestamp_epoch
 from support.waiting import wait_until
@@ -70,18 +69,11 @@ def test_step_back_does_not_make_a_delayed_write_timely(new_cluster: LocalCluste
     wait_until(is_delayed_insert_too_old, "the delayed insert is too old")
 
 
-def test_clock_that_release_0_5_would_calibrate_is_refused_until_finalization(new_cluster: LocalCluster) -> None:
+def test_clock_that_is_less_than_a_second_ahead_is_accepted_beside_the_old_release(new_cluster: LocalCluster) -> None:
     start_release_cluster(new_cluster)
     switch_release(new_cluster, 0)
     run_statement(new_cluster, 0, make_insert(1, "correct"))
-    with StampedClient(new_cluster.nodes[0]) as client:
-        outcome = get_outcome(client.send_statement(make_delete(1), timestamp_micros=get_wall_micros(0.9)))
-    check_promise("s ahead of" in str(outcome), True, f"the error {outcome} names the difference")
-    check_promise(run_statement(new_cluster, 1, make_select(1)), [("correct",)], "the row before the finalization")
-    switch_release(new_cluster, 1)
-    switch_release(new_cluster, 2)
-    finalize_upgrade(new_cluster)
     wait_for_timestamp_epoch(new_cluster)
     with StampedClient(new_cluster.nodes[0]) as client:
         client.execute_statement(make_delete(1), timestamp_micros=get_wall_micros(0.9))
-    check_promise(run_statement(new_cluster, 1, make_select(1)), [], "the row after the finalization")
+    check_promise(run_statement(new_cluster, 1, make_select(1)), [], "the row after its delete")

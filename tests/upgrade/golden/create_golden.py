@@ -23,6 +23,8 @@ CONFIG = {
 }
 SUPERUSER = ("admin", "golden-admin-password")
 READER = ("reader", "golden-reader-password")
+# The catalog stores the addresses of the members, so the test needs these ports too. They precede those of other tests.
+CQL_PORT = 20990
 TWENTY_YEARS_SECONDS = 630_720_000
 
 SCHEMA = [
@@ -86,6 +88,7 @@ def write_round(session: Session, number: int) -> None:
 def main() -> None:
     binary, archive = (Path(argument).resolve() for argument in sys.argv[1:])
     with tempfile.TemporaryDirectory() as name, open_cluster(Path(name) / "cluster") as cluster:
+        cluster.cql_port = CQL_PORT
         cluster.start(binary=binary, loop_count=1, config=CONFIG)
         session = cluster.connect_node(0, SUPERUSER)
         for statement in SCHEMA:
@@ -109,7 +112,7 @@ def main() -> None:
         queries.append("SELECT JSON stream, position FROM golden.events WHERE body = 'conditional'")
         answers = {query: [row[0] for row in read_rows(session, query)] for query in queries}
         cluster.kill_nodes(0, 1, 2)
-        expected = {"config": CONFIG, "reader": READER, "answers": answers}
+        expected = {"config": CONFIG, "cql_port": CQL_PORT, "reader": READER, "answers": answers}
         (cluster.directory / "expected.json").write_text(json.dumps(expected, indent=1))
         entries = ["expected.json", *(node.data_directory.relative_to(cluster.directory) for node in cluster.nodes)]
         options = ["--create", "--xz", "--sparse", "--owner=0", "--group=0", "--file", str(archive)]
