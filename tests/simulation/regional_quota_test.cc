@@ -62,9 +62,6 @@ class RegionalQuotaTest : public ScriptedCluster {
 };
 
 TEST_F(RegionalQuotaTest, NodesDivideTheQuotaByTheirDemand) {
-  // Release 0.5 has no such service.
-  expect_rates({1000, 1000, 1000}, {600, 600, 600});
-  for (const auto& node : cluster_.nodes) node->format_gate.advance_format(format::kFormat5);
   expect_rates({1000, 1000, 1000}, {200, 200, 200});
   expect_rates({1000, 100, 1000}, {250, 100, 250});
   expect_rates({0, 1000, 0}, {0, 600, 0});

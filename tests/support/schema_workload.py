@@ -73,6 +73,13 @@ class SchemaWorkload:
         self.execute_statement(index, f"INSERT INTO {name} (key) VALUES (-NaN)")
         self._converted_key_tables.append(name)
 
+    def add_expiring_row(self, index: int) -> None:
+        """In format 6, a conditional write with a TTL has an operation that release 0.6 lacks."""
+        table, key = self._tables[0], -2 - next(self._numbers)
+        insert = f"INSERT INTO {table.name} (key, value) VALUES ({key}, 'expiring') IF NOT EXISTS USING TTL 86400"
+        self.execute_statement(index, insert)
+        table.rows = {key: ("expiring", None), **table.rows}
+
     def _change_large_row(self, index: int) -> None:
         table = self._tables[0]
         if -1 not in table.rows:

@@ -75,7 +75,9 @@ class UpgradeScenario:
         self._releases = releases
         if len(set(releases)) > 1:
             assert cluster.run_admin("upgrade", "finalize", index=releases.index(NEW_RELEASE), check=False).returncode
-        workload.add_converted_key(releases.index(NEW_RELEASE) if NEW_RELEASE in releases else 0)
+        newest_index = releases.index(NEW_RELEASE) if NEW_RELEASE in releases else 0
+        workload.add_converted_key(newest_index)
+        workload.add_expiring_row(newest_index)
         workload.check_tables(INDEXES)
 
         workload.change_tables(INDEXES)

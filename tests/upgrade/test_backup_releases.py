@@ -1,4 +1,4 @@
-"""The commands of the previous release and of this one either keep a whole keyspace, or are refused without a change."""
+"""The commands of the previous release and of this one keep a whole keyspace, or are refused without a change."""
 
 import json
 import time

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from cassandra import ConsistencyLevel, Unauthorized
+from cassandra import ConsistencyLevel, Unauthorized, Unavailable
 from cassandra.query import SimpleStatement
 
 from support.cluster import BINARY, LocalCluster
@@ -42,7 +42,8 @@ def check_answers(
             rows = session.execute(SimpleStatement(query, consistency_level=ConsistencyLevel.QUORUM))
             assert [json.loads(row[0]) for row in rows] == [json.loads(row) for row in expected_rows] != [], query
     with pytest.raises(Unauthorized):
-        session.execute("TRUNCATE golden.events")
+        # After a step of the wall clocks, a statement is refused until the next timestamp epoch.
+        wait_until(lambda: session.execute("TRUNCATE golden.events"), "it is answered", ignored_errors=(Unavailable,))
     cluster.close_sessions()
     cluster.verify_replicas()
 

@@ -24,13 +24,13 @@ def run_mixed_phase(cluster: LocalCluster, new_binary: Path) -> None:
 def test_feature_without_its_gate_is_caught(new_cluster: LocalCluster, tmp_path: Path) -> None:
     """No manifest names the feature, so only the answers reveal it."""
     bug = PlantedBug(
-        "conversion rules of format 5 without the gate",
-        "src/catalog/table_operations.cc",
-        "context.environment.format_gate.is_active(format::kFormat5)",
+        "the TTL start of format 6 without the gate",
+        "src/cql/query/conditional_execution.cc",
+        "context_.database.has_ttl_starts()",
         "true",
     )
     mutant = build_server_mutant(bug, tmp_path)
-    with pytest.raises(AssertionError, match="node 0 does not find the key -NaN"):
+    with pytest.raises(TimeoutError, match="node 1 executes INSERT .* IF NOT EXISTS USING TTL"):
         run_mixed_phase(new_cluster, mutant)
 
 
