@@ -28,11 +28,4 @@ inline std::string make_import_row_key(const StoreName& store_name) {
   return key;
 }
 
-// Dates the cells in January 1970. Those that were read from the source later still win.
-inline Version make_import_version(ClockMicros read_micros) {
-  return {.clock_micros = read_micros / 1000, .writer_id = 2};
-}
-
-inline bool is_import_version(const Version& version) { return version.clock_micros < ClockMicros{1} << 44; }
-
 }  // namespace tidemark

@@ -6,9 +6,9 @@
 #include <deque>
 #include <map>
 
+#include "cli/import/import_version.h"
 #include "cql/query/limits.h"
 #include "cql/types/wire.h"
-#include "model/import_state.h"
 #include "model/mutation.h"
 
 namespace tidemark::cli {
@@ -59,7 +59,7 @@ ClockMicros get_append_micros(const Cell& cell) {
 bool is_prepended(const Cell& cell) { return !is_import_version(cell.version) && cell.element_key.starts_with('\0'); }
 
 bool is_appended(const Cell& cell) {
-  return !is_import_version(cell.version) && !is_import_version({get_append_micros(cell)});
+  return !is_import_version(cell.version) && !is_import_time(get_append_micros(cell));
 }
 
 // Returns for each of `live_cells` the highest index of a cell of `source` that it can match without reordering.
@@ -120,7 +120,7 @@ bool has_list_column(const cql::TableSchema& table) {
 bool has_imported_list(const cql::TableSchema& table, const ImportRow& target) {
   return std::ranges::any_of(list_cells(target), [&](const Cell& cell) {
     const ClockMicros key_micros = is_list_cell(table, cell) ? get_append_micros(cell) : 0;
-    return key_micros != 0 && is_import_version({key_micros});
+    return key_micros != 0 && is_import_time(key_micros);
   });
 }
 
@@ -183,7 +183,8 @@ bool align_list_elements(const cql::TableSchema& table, ImportRow& source, const
       // The inverted time sorts it before the keys that earlier imports derived from the same prefix.
       std::string& key = keys.emplace_back(has_previous ? std::string(next_live[-1].element_key)
                                                         : '\1' + cql::encode_number(ClockMicros{0}));
-      key += cql::encode_number(~cell.version.clock_micros) + cql::encode_number(static_cast<uint32_t>(cells.size()));
+      key +=
+          cql::encode_number(~get_import_time(cell.version)) + cql::encode_number(static_cast<uint32_t>(cells.size()));
       cell.element_key = key;
     }
     cells.push_back(cell);

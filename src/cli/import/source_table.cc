@@ -5,11 +5,11 @@
 #include <deque>
 
 #include "base/status_macros.h"
+#include "cli/import/import_version.h"
 #include "cql/query/generic_functions.h"
 #include "cql/syntax/lexer.h"
 #include "cql/types/ordered_encoding.h"
 #include "cql/types/value.h"
-#include "model/import_state.h"
 
 namespace tidemark::cli {
 namespace {
@@ -25,7 +25,9 @@ constexpr Duration kTtlLatencyStep = std::chrono::seconds(2);
 class RecordBuilder {
  public:
   // `clustering_scales` is absent unless the row's cells store them.
-  RecordBuilder(ClockMicros now_micros, const std::optional<std::string>& clustering_scales) : now_micros_(now_micros) {
+  RecordBuilder(const StoreName& store_name, ClockMicros now_micros,
+                const std::optional<std::string>& clustering_scales)
+      : now_micros_(now_micros), version_(make_import_version(store_name, now_micros)) {
     if (clustering_scales) append_sized(value_prefix_, *clustering_scales);
   }
 
@@ -83,8 +85,7 @@ class RecordBuilder {
     if (type.kind == TypeKind::kUserType) return cql::encode_number(static_cast<uint16_t>(index));
     if (type.kind != TypeKind::kList) return cql::encode_ordered(*type.parameters[0], key);
     // Sorts after the elements that live writes prepend, and before those that they append.
-    return '\1' + cql::encode_number(make_import_version(now_micros_).clock_micros) +
-           cql::encode_number(static_cast<uint32_t>(index));
+    return '\1' + cql::encode_number(get_import_time(version_)) + cql::encode_number(static_cast<uint32_t>(index));
   }
 
   void add_cell(Cell cell, const std::string& value, std::string_view ttl) {
@@ -95,12 +96,13 @@ class RecordBuilder {
     has_permanent_cell_ |= ttl_seconds == 0;
     max_ttl_seconds_ = std::max(max_ttl_seconds_, ttl_seconds);
     cell.value = strings_.emplace_back(value_prefix_ + value);
-    cell.version = make_import_version(now_micros_);
+    cell.version = version_;
     cell.expiry_micros = ttl_seconds == 0 ? 0 : now_micros_ + ttl_seconds * ClockMicros{1'000'000};
     cells_.push_back(cell);
   }
 
   ClockMicros now_micros_;
+  Version version_;
   std::string value_prefix_;
   std::deque<std::string> strings_;  // Owns what the cells point to.
   std::vector<Cell> cells_;
@@ -313,7 +315,7 @@ absl::Status SourceTable::append_rows(const SourcePage& page, ClockMicros read_m
       }
     };
     if (std::exchange(partition_key, key.partition_key) != key.partition_key) {
-      RecordBuilder builder(read_micros, std::nullopt);
+      RecordBuilder builder(schema_->store_name, read_micros, std::nullopt);
       add_columns(builder, ColumnKind::kStatic);
       std::optional<std::string> record = builder.finish_record();
       if (!record) return make_duplicate_error(key.token);
@@ -321,7 +323,8 @@ absl::Status SourceTable::append_rows(const SourcePage& page, ClockMicros read_m
         rows.push_back({{key.token, key.partition_key}, *std::move(record), reads_collection_ttls_});
     }
     if (!key.clustering_key) continue;
-    RecordBuilder builder(read_micros, schema_->has_clustering_scales ? std::optional(scales) : std::nullopt);
+    RecordBuilder builder(schema_->store_name, read_micros,
+                          schema_->has_clustering_scales ? std::optional(scales) : std::nullopt);
     add_columns(builder, ColumnKind::kRegular);
     builder.add_row_marker(schema_->default_ttl_seconds);
     std::optional<std::string> record = builder.finish_record();

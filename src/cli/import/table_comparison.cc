@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/backoff.h"
-#include "model/import_state.h"
+#include "cli/import/import_version.h"
 
 namespace tidemark::cli {
 namespace {
@@ -167,7 +167,7 @@ class TableComparison {
         continue;
       }
       if (rows.source) TIDEMARK_RETURN_IF_ERROR(append_row_mutations(table_, *rows.source, mutations));
-      mutations.push_back(make_removal_mutation(table_, key, make_import_version(read_micros)));
+      mutations.push_back(make_removal_mutation(table_, key, make_import_version(table_.store_name, read_micros)));
     }
     return target_.write_mutations(std::move(mutations));
   }
