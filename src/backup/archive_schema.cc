@@ -23,6 +23,51 @@ auto get_removal_progress(const TableDescriptor& table) {
                     table.next_generation_start().clock_micros());
 }
 
+// Removes the columns, fields and indexes of `generation` that reuse a name of an earlier descriptor, which has `types`
+// and `index_names`. They were added after that descriptor, and so after the time of the restore.
+void remove_later_definitions(const std::map<std::string, const catalog::UserType*>& types,
+                              const std::set<std::string>& index_names, TableGeneration& generation) {
+  catalog::TypeNames later_names;
+  const auto uses_later_type = [&](const auto& field_or_attribute) {
+    return std::ranges::any_of(field_or_attribute.user_type_names(),
+                               [&](const std::string& name) { return later_names.contains(name); });
+  };
+  for (size_t previous_count = SIZE_MAX; std::exchange(previous_count, later_names.size()) != later_names.size();) {
+    for (catalog::UserType& type : *generation.mutable_user_types()) {
+      const auto earlier = types.find(type.name());
+      const bool is_conflicting = earlier != types.end() && catalog::have_conflicting_fields(*earlier->second, type);
+      auto& fields = *type.mutable_fields();
+      const auto later_field = std::ranges::find_if(fields, uses_later_type);
+      const int min_field_count = earlier == types.end() ? 1 : earlier->second->fields_size();
+      if (is_conflicting || (later_field != fields.end() && later_field - fields.begin() < min_field_count)) {
+        later_names.insert(type.name());
+      } else {
+        fields.erase(later_field, fields.end());
+      }
+    }
+  }
+  auto& attributes = *generation.mutable_table()->mutable_attributes();
+  const auto later_attribute = std::ranges::find_if(attributes, uses_later_type);
+  const auto is_key = [](const catalog::Attribute& attribute) {
+    return attribute.kind() == catalog::ATTRIBUTE_KIND_PARTITION_KEY ||
+           attribute.kind() == catalog::ATTRIBUTE_KIND_CLUSTERING;
+  };
+  // No ALTER TABLE adds a key column, so merge_types reports that conflict.
+  if (std::none_of(later_attribute, attributes.end(), is_key)) {
+    attributes.erase(later_attribute, attributes.end());
+    auto& own_types = *generation.mutable_user_types();
+    own_types.erase(std::remove_if(own_types.begin(), own_types.end(),
+                                   [&](const auto& type) { return later_names.contains(type.name()); }),
+                    own_types.end());
+  }
+  const auto is_later_index = [&](const catalog::IndexDescriptor& index) {
+    return index_names.contains(index.name()) ||
+           std::ranges::count(attributes, index.attribute_name(), &catalog::Attribute::name) == 0;
+  };
+  auto& indexes = *generation.mutable_table()->mutable_indexes();
+  indexes.erase(std::remove_if(indexes.begin(), indexes.end(), is_later_index), indexes.end());
+}
+
 // Adds the types of `generation` to `types`, by name. A type only grows, unless it is dropped and created again.
 absl::Status merge_types(const TableGeneration& generation, std::map<std::string, const catalog::UserType*>& types) {
   for (const catalog::UserType& type : generation.user_types()) {
@@ -91,14 +136,25 @@ absl::StatusOr<Schema> get_schema_at(const Series& series, ClockMicros time_micr
     const TableGeneration*& latest = latest_generations.try_emplace(table.name(), &generation).first->second;
     if (table.generation() > latest->table().generation()) latest = &generation;
   }
+  std::vector<TableGeneration> generations;
+  for (const auto& [name, generation] : latest_generations) {
+    const TableDescriptor& table = generation->table();
+    if (!has_ended(table, time_micros) || table.state() != catalog::OBJECT_STATE_DROPPING)
+      generations.push_back(*generation);
+  }
+  // In the order in which their descriptors were read.
+  std::ranges::stable_sort(generations, {}, [](const TableGeneration& generation) {
+    return std::pair(generation.table().state() == catalog::OBJECT_STATE_LIVE, generation.table().change_micros());
+  });
   Schema schema;
   std::map<std::string, const catalog::UserType*> types;
-  for (const auto& [name, generation] : latest_generations) {
-    const bool is_ended = has_ended(generation->table(), time_micros);
-    if (is_ended && generation->table().state() == catalog::OBJECT_STATE_DROPPING) continue;
-    if (const absl::Status status = merge_types(*generation, types); !status.ok()) return status;
-    TableDescriptor& table = *schema.add_tables() = generation->table();
-    table.set_state(is_ended ? catalog::OBJECT_STATE_TRUNCATING : catalog::OBJECT_STATE_LIVE);
+  std::set<std::string> index_names;
+  for (TableGeneration& generation : generations) {
+    remove_later_definitions(types, index_names, generation);
+    if (const absl::Status status = merge_types(generation, types); !status.ok()) return status;
+    TableDescriptor& table = *schema.add_tables() = generation.table();
+    for (const catalog::IndexDescriptor& index : table.indexes()) index_names.insert(index.name());
+    table.set_state(has_ended(table, time_micros) ? catalog::OBJECT_STATE_TRUNCATING : catalog::OBJECT_STATE_LIVE);
   }
   catalog::KeyspaceDescriptor& keyspace = *schema.add_keyspaces() = series.keyspace();
   keyspace.set_state(catalog::OBJECT_STATE_LIVE);

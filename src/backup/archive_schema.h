@@ -20,7 +20,8 @@ void record_generation(const catalog::KeyspaceDescriptor& keyspace, const catalo
 void remove_ended_generations(ClockMicros time_micros, Series& series);
 
 // Returns the keyspace with those of its tables that existed at `time_micros`, all or those of `table_names`. A table
-// is in the state LIVE unless a truncation has just emptied it. Its columns and options are its generation's last.
+// is in the state LIVE unless a truncation has just emptied it. Its columns and options are its generation's last,
+// without those that contradict another table's.
 absl::StatusOr<Schema> get_schema_at(const Series& series, ClockMicros time_micros,
                                      const std::set<std::string>& table_names);
 
