@@ -5,6 +5,7 @@
 
 #include "backup/backup_files.h"
 #include "backup/wall_offsets.h"
+#include "catalog/restore_mark.h"
 #include "cli/backup/schema_reader.h"
 #include "cli/backup/snapshot_copier.h"
 #include "cli/backup/transfer_report.h"
@@ -23,17 +24,27 @@ struct Options {
   bool has_concurrency = false;  // --concurrency was given.
 };
 
-// `start_time` precedes the snapshot. Returns Aborted if its schema shows a removal after `max_removal_micros`.
+// A snapshot takes its descriptors after its rows, so it can show a restore as finished and lack its last rows. Returns
+// whether that may have happened after `start_micros`. `loaded_ids` are the keyspaces that earlier attempts saw loaded.
+bool may_lack_restored_rows(const backup::Schema& schema, ClockMicros start_micros, std::set<uint64_t>& loaded_ids) {
+  constexpr ClockMicros kClockErrorMicros = 500'000;
+  bool may_lack_rows = false;
+  for (const catalog::KeyspaceDescriptor& keyspace : schema.keyspaces()) {
+    if (get_restore_mark(keyspace.options()).phase < catalog::RestorePhase::kLoaded) continue;
+    may_lack_rows |=
+        loaded_ids.insert(keyspace.keyspace_id()).second && keyspace.change_micros() + kClockErrorMicros > start_micros;
+  }
+  return may_lack_rows;
+}
+
+// `start_time` precedes the snapshot.
 absl::Status write_plan(ClusterClient& client, const TransferOptions& options, const ClusterSnapshot& snapshot,
-                        MonotonicTime start_time, ClockMicros max_removal_micros) {
+                        MonotonicTime start_time, backup::Schema schema) {
   backup::BackupPlan plan;
   *plan.mutable_snapshot() = snapshot.describe_snapshot();
   backup::Manifest& manifest = *plan.mutable_manifest();
-  // It defines every table, column and type field of the snapshot, and no store that was fenced in it.
-  backup::Schema& schema = *manifest.mutable_schema();
-  const SnapshotSchemaSource source{snapshot, max_removal_micros};
-  TIDEMARK_ASSIGN_OR_RETURN(schema, read_schema(client, options.keyspace_name, RoleSelection::kAll, &source));
   if (!options.keyspace_name.empty()) TIDEMARK_RETURN_IF_ERROR(select_keyspace(schema, options.keyspace_name));
+  *manifest.mutable_schema() = std::move(schema);
   const auto elapsed = std::chrono::ceil<std::chrono::microseconds>(std::chrono::steady_clock::now() - start_time);
   manifest.set_start_time_micros(client.estimate_cluster_time() - elapsed.count());
   TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, client.fetch_record());
@@ -44,12 +55,13 @@ absl::Status write_plan(ClusterClient& client, const TransferOptions& options, c
   manifest.set_backup_id(std::uniform_int_distribution<uint64_t>()(random));
   manifest.set_cluster_name(client.get_cluster_name());
   manifest.set_keyspace_name(options.keyspace_name);
-  return backup::create_backup_directory(options.directory, plan, select_stores(schema));
+  return backup::create_backup_directory(options.directory, plan, select_stores(manifest.schema()));
 }
 
 absl::Status start_backup(ClusterClient& client, const TransferOptions& options, MonotonicTime start_time) {
   const MonotonicTime removal_deadline = start_time + kRemovalTolerance;
   ClusterSnapshot::RetryState retry_state;
+  std::set<uint64_t> loaded_ids;
   while (true) {
     const MonotonicTime attempt_time = std::chrono::steady_clock::now();
     TIDEMARK_ASSIGN_OR_RETURN(auto snapshot, ClusterSnapshot::take_snapshot(client, retry_state));
@@ -57,7 +69,16 @@ absl::Status start_backup(ClusterClient& client, const TransferOptions& options,
     const ClockMicros complete_micros =
         std::max(client.estimate_cluster_time(attempt_time), snapshot->get_cut_micros());
     const ClockMicros max_removal_micros = std::min(complete_micros, client.estimate_cluster_time(removal_deadline));
-    absl::Status status = write_plan(client, options, *snapshot, start_time, max_removal_micros);
+    // It defines every table, column and type field of the snapshot, and no store that was fenced in it.
+    const SnapshotSchemaSource source{*snapshot, max_removal_micros};
+    absl::StatusOr<backup::Schema> schema = read_schema(client, options.keyspace_name, RoleSelection::kAll, &source);
+    if (schema.ok() && may_lack_restored_rows(*schema, client.estimate_cluster_time(attempt_time), loaded_ids)) {
+      ClusterSnapshot::discard_snapshot(std::move(snapshot), retry_state);
+      if (attempt_time < removal_deadline + client.get_retry_period()) continue;
+      return absl::AbortedError("a restore has finished during each snapshot; start a new backup");
+    }
+    absl::Status status =
+        schema.ok() ? write_plan(client, options, *snapshot, start_time, *std::move(schema)) : schema.status();
     if (!status.ok()) ClusterSnapshot::discard_snapshot(std::move(snapshot), retry_state);
     if (!absl::IsAborted(status) || attempt_time >= removal_deadline) return status;
   }

@@ -107,6 +107,11 @@ absl::StatusOr<TargetTables> SchemaRestorer::create_tables() {
 }
 
 absl::Status SchemaRestorer::finish_keyspaces(backup::Report& report) {
+  // A keyspace that was copied while it was loading is incomplete, and stays in that phase.
+  for (const KeyspaceDescriptor& keyspace : source_.keyspaces()) {
+    if (get_restore_mark(keyspace.options()).phase == Phase::kLoading)
+      unfinished_keyspaces_.erase(keyspace.keyspace_id());
+  }
   TIDEMARK_RETURN_IF_ERROR(advance_keyspaces(Phase::kLoaded));
   TIDEMARK_RETURN_IF_ERROR(restore_roles(report));
   return advance_keyspaces(Phase::kNone);

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "catalog/restore_mark.h"
 #include "cli/admin_client.h"
 
 namespace tidemark::cli {
@@ -16,6 +17,18 @@ void print_transfer_report(std::string_view verb, const backup::Manifest& manife
   report.set_keyspace_count(manifest.schema().keyspaces_size());
   report.set_table_count(manifest.schema().tables_size());
   report.set_role_count(manifest.schema().roles_size());
+  for (const catalog::KeyspaceDescriptor& keyspace : manifest.schema().keyspaces()) {
+    const catalog::RestorePhase phase = get_restore_mark(keyspace.options()).phase;
+    if (phase == catalog::RestorePhase::kLoading) {
+      report.add_warnings(fmt::format(
+          "keyspace {} was copied during its own restore, and MAY LACK ROWS. A restored copy takes no writes: drop it "
+          "and repeat that restore, or open it with ALTER KEYSPACE ... WITH replication = ...",
+          keyspace.name()));
+    } else if (phase == catalog::RestorePhase::kLoaded) {
+      report.add_warnings(
+          fmt::format("keyspace {} was copied during its own restore, and may lack grants", keyspace.name()));
+    }
+  }
 
   for (const std::string& warning : report.warnings()) fmt::print(stderr, "warning: {}\n", warning);
   if (prints_json) return print_json(report);
