@@ -1,8 +1,8 @@
 # K1002: A restore gives a dropped table a later type of the same name
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the cluster suite
-- **Test:** `tests/integration/test_archive.py::test_restore_reproduces_every_state`, which showed it in some runs
+- **Test:** `tests/integration/test_archive.py::test_restore_reproduces_every_state`, which showed it in some runs; `KeyspaceTest.TypeDropFinishesAnAbandonedTableDropInAKeyspaceWithHistory`
 
 ## Symptom
 
@@ -15,8 +15,5 @@ The last step of a drop stores the keyspace's types in the history. Since a drop
 ## Fix
 
 In a keyspace with a history and types, `DROP TABLE` returns after its last step.
-
-## What remains
-
-By reading, the same can happen if that `DROP TABLE` fails or its coordinator crashes, and another client replaces the type before the replicas finish the drop.
-`DROP TYPE` should first finish the drops of the tables that name the type.
+That left a drop whose coordinator fails, so `DROP TYPE` now first finishes the unfinished table drops of such a keyspace.
+The wait stays for the `DROP TYPE` of nodes of release 0.6.

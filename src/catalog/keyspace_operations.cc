@@ -4,6 +4,7 @@
 #include "catalog/restore_mark.h"
 #include "catalog/role_operations.h"
 #include "catalog/table_operations.h"
+#include "catalog/type_operations.h"
 #include "catalog/write_block.h"
 #include "catalog/write_pause.h"
 
@@ -25,6 +26,17 @@ absl::Status check_history_format(const Context& context, const KeyspaceOptions&
   if (options.history_retention_seconds() == 0 || context.environment.format_gate.is_active(format::kFormat5))
     return absl::OkStatus();
   return absl::InvalidArgumentError("history_retention_seconds needs format 5; run 'tidemark upgrade finalize' first");
+}
+
+// Tells an archiver up to which time the history is complete.
+void record_history_change(const Environment& environment, KeyspaceOptions& options) {
+  constexpr int kMaxChangeCount = 8;
+  options.set_history_change_count(options.history_change_count() + 1);
+  if (options.history_changes_size() == kMaxChangeCount) options.mutable_history_changes()->DeleteSubrange(0, 1);
+  HistoryChange& change = *options.add_history_changes();
+  change.set_change_count(options.history_change_count());
+  change.set_clock_micros(environment.read_clock().value_or(0));
+  change.set_retention_seconds(options.history_retention_seconds());
 }
 
 // Always writes a new revision, so that no proposal from before the keyspace's drop can still take effect.
@@ -95,6 +107,7 @@ void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCall
         // The history lacks the rows that a restore writes.
         if (get_restore_mark(current.options()).phase != RestorePhase::kNone)
           current.mutable_options()->set_history_change_count(1);
+        current.mutable_options()->clear_history_changes();
         current.clear_write_block();
         current.clear_pending_field();
         current.set_keyspace_id(creation.reservation ? creation.reservation->keyspace_id()
@@ -239,8 +252,7 @@ void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t
     const uint32_t previous_seconds = options.history_retention_seconds();
     TIDEMARK_RETURN_IF_ERROR(editor(options));
     TIDEMARK_RETURN_IF_ERROR(check_history_format(context, options));
-    if (options.history_retention_seconds() != previous_seconds)
-      options.set_history_change_count(options.history_change_count() + 1);
+    if (options.history_retention_seconds() != previous_seconds) record_history_change(context.environment, options);
     Edit edit = make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);
     // A write that was planned earlier may lack its tag.
     if (options.history_retention_seconds() != 0) edit.enforcement = {keyspace.keyspace_id()};
@@ -260,19 +272,31 @@ void drop_keyspace(Context& context, const std::string& keyspace_name, uint64_t 
 void list_settled_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,
                          std::function<void(const std::vector<TableDescriptor>&)> visit_tables,
                          StatusCallback on_done) {
-  auto visit_records = [keyspace_id = keyspace.keyspace_id(),
+  // The last step of a table's drop copies the keyspace's types into the history, so no type is dropped before it.
+  const bool finishes_drops =
+      keyspace.options().history_retention_seconds() != 0 && find_marked_type(keyspace) != nullptr;
+  const auto dropping_tables = std::make_shared<std::vector<TableDescriptor>>();
+  auto visit_records = [keyspace_id = keyspace.keyspace_id(), finishes_drops, dropping_tables,
                         visit_tables = std::move(visit_tables)](const RegisterRecords& records) -> absl::Status {
     std::vector<TableDescriptor> tables;
     for (const auto& [name, record] : records) {
       if (!has_kind(name, DescriptorKind::kTable)) continue;
       TIDEMARK_ASSIGN_OR_RETURN(TableDescriptor table, parse_descriptor<TableDescriptor>(record));
+      if (finishes_drops && table.state() == OBJECT_STATE_DROPPING) dropping_tables->push_back(table);
       if (is_visible(table) && table.keyspace_id() == keyspace_id) tables.push_back(std::move(table));
     }
     visit_tables(tables);
     return absl::OkStatus();
   };
+  auto finish_drops = [&context, dropping_tables, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (!status.ok() || dropping_tables->empty()) return on_done(status);
+    const auto finish_drop = [&context, dropping_tables](size_t index, StatusCallback on_finished) {
+      finish_table_operation(context, (*dropping_tables)[index], std::move(on_finished));
+    };
+    run_steps(dropping_tables->size(), kMaxConcurrentTables, finish_drop, std::move(on_done));
+  };
   context.registers.settle_children(make_keyspace_key(keyspace.name()), revision, std::move(visit_records),
-                                    std::move(on_done));
+                                    std::move(finish_drops));
 }
 
 void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,

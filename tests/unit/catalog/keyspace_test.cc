@@ -152,6 +152,28 @@ TEST_F(KeyspaceTest, TypeInUseCannotBeDropped) {
   EXPECT_THAT(run_change(3, &Catalog::create_table, table, Conditional::kNo), HasCode(StatusCode::kInvalidArgument));
 }
 
+// K1002. The last step of the table's drop stores its types in the history.
+TEST_F(KeyspaceTest, TypeDropFinishesAnAbandonedTableDropInAKeyspaceWithHistory) {
+  get_cluster().set_clock([this] { return (100s + get_cluster().get_time().time_since_epoch()) / 1us; });
+  const auto enable_history = [](KeyspaceOptions& options) {
+    options.set_history_retention_seconds(600);
+    return absl::OkStatus();
+  };
+  ASSERT_THAT(run_change(3, &Catalog::alter_keyspace, "shop", 0, enable_history), Yields(true));
+  ASSERT_EQ(read_keyspace().options().history_changes_size(), 1);
+  ASSERT_THAT(create_type("address"), Yields(true));
+  ASSERT_THAT(run_change(3, &Catalog::create_table, make_table("t", make_attribute("a", "address")), Conditional::kNo),
+              Yields(true));
+  const StoreName store = get_store_name(read_table("t").value());
+  start_change(3, &Catalog::drop_table, make_reference("t"), Conditional::kNo);
+  await_removal_proposal<TableDescriptor>();
+  get_cluster().stop_node(3);
+  get_cluster().run_for(100ms);
+  ASSERT_EQ(get_cluster().count_fenced_shards(store), 0);
+  EXPECT_THAT(drop_type("address"), Yields(true));
+  EXPECT_EQ(get_cluster().count_fenced_shards(store), kShardCount);
+}
+
 TEST_F(KeyspaceTest, OnlyOneOfARacingTypeDropAndTypeUseSucceeds) {
   std::set<bool> outcomes;
   for (int round = 0; round < 30; ++round) {
