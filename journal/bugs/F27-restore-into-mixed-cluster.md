@@ -2,7 +2,8 @@
 
 - **State:** fixed
 - **Found by:** two testers (models)
-- **Test:** `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target`, `ArchiverTest.LabelAndManifestNameTheClusterFormat`
+- **Test:** `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target`, `ArchiverTest.LabelAndManifestNameTheClusterFormat`,
+  `QueryEngineTest.CounterTableWithAnOrdinaryStoreRefusesStatementsUntilItIsTruncated`, `ShardViewTest.SumsTheCountersOfAnOrdinaryStore`
 
 ## Symptom
 
@@ -18,6 +19,10 @@ counter table an ordinary store.
 
 Manifests and archive labels name their source's format, and `restore` compares it with the target's before any change. A definite refusal of a change is final.
 See [formats of tools](../tool-formats.md).
+
+A table that is already damaged refuses reads and writes, and names the remedy. The planner checks this, because a table that did not compile could not be
+truncated or dropped. Its increments are still stored, so a backup sums them, and no acknowledged one is lost. With the real releases, 100 and 10 increments gave 110.
+A backup of such a table by release 0.6 has the raw increments, and was restored as 100, and 3,000 increments as 6,000; `restore` now refuses it before any change.
 
 ## Cost
 

@@ -31,6 +31,11 @@ class BlockDecoder {
     while (!reader_.is_at_end()) decode_item(reader_.read_fixed<Tag>());
     finish_mutation();
     if (!reader_.is_ok()) return absl::InvalidArgumentError("the row block is malformed");
+    if (has_increment_) {
+      return absl::InvalidArgumentError(
+          "the backup has unsummed increments of a counter table that was restored through release 0.5; take another "
+          "once all nodes run this release, or select the other tables");
+    }
     return std::move(result_);
   }
 
@@ -73,6 +78,7 @@ class BlockDecoder {
     const std::string_view element_key = tag == Tag::kElement ? reader_.read_sized() : "";
     const std::string_view value = tag == Tag::kRowMarker ? "" : reader_.read_sized();
     if (!store_name_ || (expiry_micros != 0 && expiry_micros <= now_micros_)) return;
+    has_increment_ |= tag == Tag::kElement && is_counter_store(*store_name_);
     if (!std::exchange(is_row_counted_, true)) count_row();
     if (get_offset() < request_.start_offset()) return;
     const auto ttl_seconds = static_cast<uint32_t>(
@@ -127,6 +133,7 @@ class BlockDecoder {
   std::optional<MutationBuilder> builder_;
   bool is_row_begun_ = false;
   bool is_row_counted_ = true;
+  bool has_increment_ = false;  // A counter store would sum it wrongly under a new version.
 };
 
 }  // namespace
@@ -167,7 +174,7 @@ absl::StatusOr<RowBlock> RowBlockWriter::finish_block(ClockMicros read_time_micr
                                              *block_.table_ids().rbegin(), bytes_.size(), kMaxBlockBytes));
   }
   block_.set_compressed_rows(compress_bytes(bytes_));
-  block_.set_read_time_micros(read_time_micros);
+  observe_version(read_time_micros);
   return std::move(block_);
 }
 

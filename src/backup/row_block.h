@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,6 +21,11 @@ class RowBlockWriter {
   // `clustering_key` denotes the static row. Unless `counts_row`, the block's row count does not change.
   void append_record(uint64_t table_id, std::string_view partition_key, std::optional<std::string_view> clustering_key,
                      std::string_view record, bool counts_row);
+
+  // The block's read time is at least the version of each of its cells.
+  void observe_version(ClockMicros version_micros) {
+    block_.set_read_time_micros(std::max<ClockMicros>(block_.read_time_micros(), version_micros));
+  }
 
   [[nodiscard]] size_t get_size_bytes() const { return bytes_.size(); }
 
@@ -58,7 +64,7 @@ struct BlockMutations {
 
 // Converts the rows of `request` that are live at `now_micros` to mutations of its target stores. With a version that
 // is kRestoredVersionAge before `now_micros`, cells keep their expiry time, rounded up by less than a second. Returns
-// InvalidArgument if the block is malformed.
+// InvalidArgument if the block is malformed, or has increments for a counter store.
 absl::StatusOr<BlockMutations> decode_row_block(const WriteRequest& request, ClockMicros now_micros);
 
 }  // namespace tidemark::backup

@@ -17,14 +17,15 @@ namespace {
 // A page ends with the partition that reaches this size.
 constexpr size_t kPageBytes = size_t{256} << 10;
 
-// A non-null `scales` replaces the clustering scales of every cell.
-std::string extract_live_cells(const storage::ScannedRecord& scanned, ClockMicros now_micros,
-                               const std::string* scales) {
+// A non-null `scales` replaces the clustering scales of every cell. Raises `max_version_micros` to the cells' versions.
+std::string extract_live_cells(const storage::ScannedRecord& scanned, ClockMicros now_micros, const std::string* scales,
+                               ClockMicros& max_version_micros) {
   std::string cells;
   RecordReader reader(scanned.record);
   RecordWriter writer(cells, reader.get_format(), Version{}, scanned.record.size());
   for (Cell cell; reader.read_cell(cell);) {
     if (!is_live_cell(cell, scanned.covering_version, now_micros)) continue;
+    max_version_micros = std::max(max_version_micros, cell.version.clock_micros);
     std::string value;
     if (scales != nullptr && cell.attribute_id != kRowMarkerId)
       cell.value = value = replace_scales(cell.value, *scales);
@@ -104,15 +105,21 @@ absl::StatusOr<std::string> ShardView::copy_records(const Store& store, const st
     const storage::RecordKey& key = scanned.parsed_key;
     const bool is_row = key.kind == RecordKind::kRow;
     const auto scales = row_scales.find(scanned.key);
-    const std::string cells = extract_live_cells(scanned, keeps_expired_cells_ ? 0 : now_micros,
-                                                 scales == row_scales.end() ? nullptr : &scales->second);
+    ClockMicros max_version_micros = 0;
+    const std::string cells =
+        extract_live_cells(scanned, keeps_expired_cells_ ? 0 : now_micros,
+                           scales == row_scales.end() ? nullptr : &scales->second, max_version_micros);
+    writer.observe_version(max_version_micros);
     if (!scanned.is_later_piece) is_row_counted = false;
     writer.append_record(key.store_name.table_id, key.partition_key,
                          is_row ? std::optional(key.clustering_key) : std::nullopt, cells,
                          is_row && !cells.empty() && !std::exchange(is_row_counted, true));
     return is_valid_record(scanned.record);
   };
-  const storage::ShardScanLimits limits{.max_bytes = max_bytes, .max_record_bytes = max_bytes, .sums_counters = true};
+  const storage::ShardScanLimits limits{.max_bytes = max_bytes,
+                                        .max_record_bytes = max_bytes,
+                                        .sums_counters = true,
+                                        .sums_every_store = store.has_wrong_counter_store()};
   return read_merged_records<std::string>([&](storage::RecordSource& source) -> absl::StatusOr<std::string> {
     if (store.has_clustering_scales()) {
       TIDEMARK_ASSIGN_OR_RETURN(row_scales, read_newest_scales(source, shard_id_, cursors, limits, now_micros));
@@ -122,7 +129,7 @@ absl::StatusOr<std::string> ShardView::copy_records(const Store& store, const st
 }
 
 absl::StatusOr<ShardFile> ShardView::write_files(const std::vector<Store>& stores, ClockMicros now_micros,
-                                                 const std::string& directory) const {
+                                                 ClockMicros min_read_micros, const std::string& directory) const {
   constexpr size_t kBlockBytes = size_t{2} << 20;
   ShardFileWriter file(directory, to_underlying(shard_id_));
   for (const Store& store : stores) {
@@ -133,7 +140,7 @@ absl::StatusOr<ShardFile> ShardView::write_files(const std::vector<Store>& store
       while (!is_exhausted && writer.get_size_bytes() < kBlockBytes) {
         TIDEMARK_ASSIGN_OR_RETURN(is_exhausted, copy_page(store, now_micros, position, writer));
       }
-      TIDEMARK_ASSIGN_OR_RETURN(const RowBlock block, writer.finish_block(/*read_time_micros=*/0));
+      TIDEMARK_ASSIGN_OR_RETURN(const RowBlock block, writer.finish_block(min_read_micros));
       TIDEMARK_RETURN_IF_ERROR(file.append_block(block));
     }
   }

@@ -36,9 +36,10 @@ class ShardView {
   absl::StatusOr<bool> copy_page(const Store& store, ClockMicros now_micros, ScanPosition& position,
                                  RowBlockWriter& writer, size_t partition_page_bytes = size_t{8} << 20) const;
 
-  // Writes all rows of `stores`, which ascend, as the shard's files of the backup in `directory`.
+  // Writes all rows of `stores`, which ascend, as the shard's files of the backup in `directory`. The source's
+  // cluster time has reached `min_read_micros`.
   [[nodiscard]] absl::StatusOr<ShardFile> write_files(const std::vector<Store>& stores, ClockMicros now_micros,
-                                                      const std::string& directory) const;
+                                                      ClockMicros min_read_micros, const std::string& directory) const;
 
  private:
   template <typename Result, typename Read>

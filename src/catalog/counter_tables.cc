@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "model/store_name.h"
+
 namespace tidemark::catalog {
 namespace {
 
@@ -12,6 +14,10 @@ bool is_counter(const Attribute& attribute) { return attribute.cql_type() == "co
 }  // namespace
 
 bool is_counter_table(const TableDescriptor& table) { return std::ranges::any_of(table.attributes(), is_counter); }
+
+bool has_wrong_counter_store(const TableDescriptor& table) {
+  return table.store_format() != kCounterStoreFormat && is_counter_table(table);
+}
 
 absl::Status check_counter_table(const TableDescriptor& table, bool was_counter_table) {
   for (const Attribute& attribute : table.attributes()) {

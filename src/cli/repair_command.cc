@@ -40,6 +40,11 @@ absl::Status report_repair(const RepairOptions& options) {
   TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(options.admin));
   TIDEMARK_ASSIGN_OR_RETURN(server::RepairReply reply,
                             post_repair_request(client, options.accepts_loss, /*is_first_request=*/true));
+  if (reply.is_history_loss_unrecorded()) {
+    fmt::print(stderr,
+               "warning: an archiver cannot learn of this loss; afterwards, set history_retention_seconds of each "
+               "archived keyspace to 0 and back\n");
+  }
   const MonotonicTime deadline = std::chrono::steady_clock::now() + kAcceptanceTimeout;
   while (options.accepts_loss && reply.damaged_range_count() > 0 && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);

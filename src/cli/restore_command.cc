@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "backup/archive_store.h"
 #include "backup/backup_files.h"
 #include "backup/row_block.h"
 #include "backup/shard_file.h"
+#include "catalog/counter_tables.h"
 #include "cli/archive/archive_replay.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
@@ -80,23 +82,41 @@ std::string make_restore_id(const Options& options, const backup::Manifest& mani
   return fmt::format("{:016x}-{:016x}", manifest.backup_id(), selection_id);
 }
 
-// Sets the size in `report` to that of the selected blocks.
-absl::Status verify_files(const Options& options, const backup::Manifest& manifest, backup::Report& report) {
+// `request` has the targets of the counter tables with an ordinary store, whose increments only this release sums.
+absl::Status check_counter_sums(backup::WriteRequest request, const backup::RowBlock& block) {
+  if (std::ranges::none_of(block.table_ids(), [&](uint64_t id) { return request.targets().contains(id); }))
+    return absl::OkStatus();
+  *request.mutable_block() = block;
+  return backup::decode_row_block(request, /*now_micros=*/0).status();
+}
+
+// Sets the size in `report` to that of the selected blocks, and returns their latest read time.
+absl::StatusOr<ClockMicros> verify_files(const Options& options, const backup::Manifest& manifest,
+                                         backup::Report& report) {
   const std::string& directory = options.transfer.directory;
   const backup::TableSelection tables = list_selected_tables(options, manifest);
-  const auto ignore_block = [](const backup::RowBlock& /*block*/) { return absl::OkStatus(); };
+  backup::WriteRequest counter_request;
+  for (const catalog::TableDescriptor& table : manifest.schema().tables()) {
+    if (catalog::has_wrong_counter_store(table))
+      (*counter_request.mutable_targets())[table.table_id()] =
+          backup::make_store({table.table_id(), 1, kCounterStoreFormat});
+  }
+  std::vector<ClockMicros> read_times(manifest.files_size() + 1);
   std::atomic<uint64_t> total_bytes = 0;
   const auto verify_file = [&](size_t index) -> absl::Status {
     const backup::ShardFile& file = manifest.files(static_cast<int>(index));
-    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes,
-                              backup::read_shard_file(directory, file, tables, ignore_block));
+    const auto check_block = [&](const backup::RowBlock& block) {
+      read_times[index] = std::max<ClockMicros>(read_times[index], block.read_time_micros());
+      return check_counter_sums(counter_request, block);
+    };
+    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, backup::read_shard_file(directory, file, tables, check_block));
     total_bytes += size_bytes;
     return options.verifies_only ? backup::verify_index(directory, file) : absl::OkStatus();
   };
   TIDEMARK_RETURN_IF_ERROR(
       run_parallel_steps("Verifying checksums", manifest.files_size(), options.transfer.concurrency, verify_file));
   report.set_size_bytes(static_cast<double>(total_bytes));
-  return absl::OkStatus();
+  return std::ranges::max(read_times);
 }
 
 // Returns the number of rows written.
@@ -176,13 +196,28 @@ absl::Status check_target_format(ClusterClient& client, const backup::Manifest& 
                   required_format, record.active_format()));
 }
 
+// List elements are ordered by the cluster time of their writes, so later appends need a time after `read_micros`.
+absl::Status wait_for_read_time(const ClusterClient& client, ClockMicros read_micros) {
+  constexpr ClockMicros kClockErrorMicros = 250'000;  // Between the readings of two nodes.
+  const ClockMicros now_micros = client.estimate_cluster_time();
+  if (read_micros > now_micros + client.get_retry_period() / std::chrono::microseconds(1) + kClockErrorMicros) {
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster time is {:.1f} s behind the backup's, so later appends to lists would be misordered; "
+                    "repeat the command then",
+                    static_cast<double>(read_micros - now_micros) / 1e6));
+  }
+  if (read_micros + kClockErrorMicros > now_micros)
+    std::this_thread::sleep_for(std::chrono::microseconds(read_micros + kClockErrorMicros - now_micros));
+  return absl::OkStatus();
+}
+
 absl::Status restore_backup(const Options& options) {
   const TransferOptions& transfer = options.transfer;
   TIDEMARK_ASSIGN_OR_RETURN(backup::Manifest manifest, backup::read_manifest(transfer.directory));
   TIDEMARK_RETURN_IF_ERROR(select_schema(options, manifest));
   backup::Report report;
   if (options.verifies_only) {
-    TIDEMARK_RETURN_IF_ERROR(verify_files(options, manifest, report));
+    TIDEMARK_RETURN_IF_ERROR(verify_files(options, manifest, report).status());
     report.set_row_count(static_cast<double>(manifest.row_count()));
     print_transfer_report("Verified", manifest, std::move(report), transfer.admin.prints_json);
     return absl::OkStatus();
@@ -190,9 +225,10 @@ absl::Status restore_backup(const Options& options) {
   if (transfer.admin.url.empty()) return absl::InvalidArgumentError(kAdminRequiredMessage);
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(transfer));
   TIDEMARK_RETURN_IF_ERROR(check_target_format(*client, manifest));
-  TIDEMARK_RETURN_IF_ERROR(verify_files(options, manifest, report));
+  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros read_micros, verify_files(options, manifest, report));
   SchemaRestorer restorer(*client, manifest, make_restore_id(options, manifest), options.returns_withdrawn_access);
   TIDEMARK_RETURN_IF_ERROR(restorer.check_target());
+  TIDEMARK_RETURN_IF_ERROR(wait_for_read_time(*client, read_micros));
   if (const absl::Status status = change_cluster(*client, restorer, options, manifest, report); !status.ok()) {
     return {status.code(), std::string(status.message()) + "; if the restore is incomplete, repeat the command"};
   }

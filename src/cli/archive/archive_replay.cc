@@ -181,7 +181,8 @@ class Replay {
     const auto write_files = [&](size_t index) -> absl::Status {
       const auto shard_id = static_cast<ShardId>(index);
       const backup::ShardView view(shard_id, scratch_.pin_shard(shard_id), /*closed_micros=*/0);
-      TIDEMARK_ASSIGN_OR_RETURN(files[index], view.write_files(stores, options_.time_micros, directory));
+      TIDEMARK_ASSIGN_OR_RETURN(files[index],
+                                view.write_files(stores, options_.time_micros, options_.time_micros, directory));
       return absl::OkStatus();
     };
     TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Merging rows", kShardCount, options_.thread_count, write_files));

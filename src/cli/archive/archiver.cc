@@ -29,11 +29,6 @@ ClockMicros get_retention_micros(const KeyspaceDescriptor& keyspace) {
   return keyspace.options().history_retention_seconds() * kMicrosPerSecond;
 }
 
-// Whether every write until `keyspace` was read has the tag of `series`.
-bool has_same_history(const Series& series, const KeyspaceDescriptor& keyspace) {
-  return keyspace.options().history_change_count() == series.keyspace().options().history_change_count();
-}
-
 const backup::Schema* find_schema(const std::map<uint64_t, backup::Schema>& schemas, const Series& series) {
   const auto found = schemas.find(series.keyspace().keyspace_id());
   return found == schemas.end() ? nullptr : &found->second;
@@ -62,14 +57,47 @@ struct Round {
   backup::WallOffsets wall_offsets;
 };
 
+// Whether an entry above `version_micros` can have expired before `round` read it.
+bool may_have_expired(const Round& round, ClockMicros version_micros, uint32_t retention_seconds) {
+  return version_micros + retention_seconds * kMicrosPerSecond <= round.fetched.clock_micros + kClockErrorMicros;
+}
+
 // Returns why the fetched history may be incomplete, or an empty string.
 std::string find_gap(const Round& round, const Series& series) {
   if (series.has_recovery_sum() && series.recovery_sum() != round.fetched.recovery_sum)
-    return "`tidemark recover` has changed the cluster";
-  if (series.fetched_micros() + get_retention_micros(series.keyspace()) <=
-      round.fetched.clock_micros + kClockErrorMicros)
+    return "`repair --accept-loss` or `tidemark recover` has changed the cluster";
+  if (may_have_expired(round, series.fetched_micros(), series.keyspace().options().history_retention_seconds()))
     return "its history expired before it was archived";
   return "";
+}
+
+// If a change of the retention since the last round has left writes out of the fetched history, returns a time below
+// their versions. `options` were read after that history.
+std::optional<ClockMicros> find_history_end(const Round& round, const Series& series,
+                                            const catalog::KeyspaceOptions& options) {
+  const uint32_t known_count = series.keyspace().options().history_change_count();
+  for (uint32_t count = known_count + 1; count <= options.history_change_count(); ++count) {
+    catalog::HistoryChange change;
+    change.set_retention_seconds(count == options.history_change_count() ? options.history_retention_seconds() : 0);
+    const auto recorded = std::ranges::find(options.history_changes(), count, &catalog::HistoryChange::change_count);
+    if (recorded != options.history_changes().end()) change = *recorded;
+    const ClockMicros end_micros =
+        std::max<ClockMicros>(change.clock_micros(), kMaxWriteAgeMicros) - kMaxWriteAgeMicros;
+    if (change.retention_seconds() == 0 ||
+        may_have_expired(round, std::max<ClockMicros>(end_micros, series.fetched_micros()), change.retention_seconds()))
+      return end_micros;
+  }
+  return std::nullopt;
+}
+
+// Without a history, a TRUNCATE or DROP leaves no notice with its generation's last descriptor.
+bool are_generations_current(const Series& series, const backup::Schema& schema) {
+  std::set<StoreName> store_names;
+  for (const catalog::TableDescriptor& table : schema.tables()) store_names.insert(catalog::get_store_name(table));
+  return std::ranges::all_of(series.generations(), [&](const backup::TableGeneration& generation) {
+    return generation.table().state() != catalog::OBJECT_STATE_LIVE ||
+           store_names.contains(catalog::get_store_name(generation.table()));
+  });
 }
 
 // A TRUNCATE or CREATE that is decided during a round can be dated before its start. The next round knows the
@@ -83,12 +111,9 @@ ClockMicros find_described_end(const Round& round, const FetchedHistory& history
   return end_micros;
 }
 
-void extend_series(const Round& round, Series& series) {
+// Returns false if `series` ends with a gap.
+bool extend_series(const Round& round, Series& series) {
   const FetchedHistory& history = round.fetched.histories.at(series.keyspace().keyspace_id());
-  series.set_recovery_sum(round.fetched.recovery_sum);
-  series.set_segment_count(history.segment_count);
-  record_wall_offsets(round.wall_offsets, round.end_micros, series);
-  series.set_fetched_micros(round.end_micros);
   const backup::Schema* schema = find_schema(round.schemas, series);
   const backup::Schema* later_schema = find_schema(round.later_schemas, series);
   if (schema != nullptr) {
@@ -98,19 +123,51 @@ void extend_series(const Round& round, Series& series) {
   const KeyspaceDescriptor* dropped = nullptr;
   for (const catalog::RemovalNotice& notice : history.notices) {
     if (notice.has_table()) record_generation(notice.keyspace(), notice.table(), series);
-    if (!notice.has_table() && has_same_history(series, notice.keyspace())) dropped = &notice.keyspace();
+    if (!notice.has_table() && !find_history_end(round, series, notice.keyspace().options()))
+      dropped = &notice.keyspace();
   }
+  // A late write up to the start may have been planned until the closure, so only the later read vouches for its tag.
+  const std::optional<ClockMicros> history_end =
+      later_schema == nullptr ? std::nullopt : find_history_end(round, series, later_schema->keyspaces(0).options());
+  series.set_recovery_sum(round.fetched.recovery_sum);
+  series.set_segment_count(history.segment_count);
+  record_wall_offsets(round.wall_offsets, round.end_micros, series);
+  series.set_fetched_micros(round.end_micros);
   if (dropped != nullptr) {
     *series.mutable_keyspace() = *dropped;
     series.set_end_micros(std::max<ClockMicros>(dropped->removal_micros(), 1) - 1);
     series.set_end_reason("the keyspace was dropped");
-  } else if (schema == nullptr || (later_schema != nullptr && !has_same_history(series, later_schema->keyspaces(0)))) {
-    series.set_end_reason("history_retention_seconds was changed");
-  } else if (later_schema != nullptr && schema->keyspaces(0).state() == catalog::OBJECT_STATE_LIVE) {
-    // A late write up to the start may have been planned until the closure, so only the later read vouches for its tag.
-    *series.mutable_keyspace() = schema->keyspaces(0);
-    series.set_end_micros(find_described_end(round, history, series));
+    return true;
   }
+  const ClockMicros described_micros = find_described_end(round, history, series);
+  if (schema == nullptr || history_end) {
+    series.set_end_reason("history_retention_seconds was changed");
+    if (schema == nullptr || !history_end || !are_generations_current(series, *schema)) return false;
+    series.set_end_micros(std::max<ClockMicros>(series.end_micros(), std::min(*history_end, described_micros)));
+    // A history that was disabled for good, and is archived up to then, has no gap.
+    const catalog::KeyspaceOptions& options = later_schema->keyspaces(0).options();
+    return options.history_retention_seconds() == 0 && *history_end != 0 &&
+           options.history_change_count() == series.keyspace().options().history_change_count() + 1 &&
+           described_micros >= std::min(*history_end, round.start_micros);
+  }
+  if (later_schema != nullptr && schema->keyspaces(0).state() == catalog::OBJECT_STATE_LIVE) {
+    *series.mutable_keyspace() = schema->keyspaces(0);
+    series.set_end_micros(described_micros);
+  }
+  return true;
+}
+
+// Returns the series of a keyspace whose whole past is in its history, so that its base copy is empty.
+Series make_series_from_creation(const KeyspaceDescriptor& keyspace) {
+  const ClockMicros creation_micros = keyspace.statement_times().creation_micros();
+  Series series;
+  series.set_series_id(generate_nonzero_id<uint64_t>());
+  *series.mutable_keyspace() = keyspace;
+  series.set_fetched_micros(creation_micros - kMaxWriteAgeMicros);
+  backup::BaseCopy& base = *series.add_base_copies();
+  base.set_start_micros(series.fetched_micros());
+  base.set_end_micros(creation_micros);
+  return series;
 }
 
 }  // namespace
@@ -125,7 +182,12 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   TIDEMARK_ASSIGN_OR_RETURN(progress.wall_offsets, check_cluster_record());
   TIDEMARK_RETURN_IF_ERROR(start_new_series(round.schemas, round.start_micros));
   TIDEMARK_RETURN_IF_ERROR(remove_old_series(round.start_micros));
-  if (open_series_.empty()) return progress;
+  const bool continues_search = options_.keyspace_name.empty() && label_.search_end_micros() != 0;
+  if (open_series_.empty() && !continues_search) {
+    TIDEMARK_RETURN_IF_ERROR(store_search_end(round.start_micros - kClockErrorMicros));
+    return progress;
+  }
+  TIDEMARK_RETURN_IF_ERROR(enforce_changed_retentions(round.schemas));
 
   TIDEMARK_ASSIGN_OR_RETURN(round.end_micros, source_.read_clock());
   for (const auto& [keyspace_id, series] : open_series_)
@@ -134,25 +196,29 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   source_.wait_until(round.end_micros);
   TIDEMARK_RETURN_IF_ERROR(request_closure(source_, round.end_micros, options_.thread_count));
   TIDEMARK_RETURN_IF_ERROR(continue_base_copies(round.end_micros + kCopySliceMicros));
-  TIDEMARK_ASSIGN_OR_RETURN(round.fetched,
-                            fetch_history(source_, store_, open_series_, round.end_micros, options_.thread_count));
+  TIDEMARK_ASSIGN_OR_RETURN(round.fetched, fetch_history(source_, store_, open_series_,
+                                                         continues_search ? label_.search_end_micros()
+                                                                          : round.start_micros - kClockErrorMicros,
+                                                         round.end_micros, options_.thread_count));
   TIDEMARK_ASSIGN_OR_RETURN(round.later_schemas, read_schemas());
   TIDEMARK_ASSIGN_OR_RETURN(round.wall_offsets, check_cluster_record());
   progress.wall_offsets = round.wall_offsets;
 
+  // Their heads precede those that pass their notices. The next round fetches their history.
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<Series> dropped_series,
+                            start_dropped_series(round.fetched.dropped_keyspaces));
+  progress.keyspace_count = progress.pending_keyspace_count = dropped_series.size();
   std::vector<Series*> changed_series;
   listed_stores_.clear();
   for (auto& [keyspace_id, series] : open_series_) {
     changed_series.push_back(&series);
     series.set_end_reason(find_gap(round, series));
-    if (!series.end_reason().empty()) {
-      progress.gaps.push_back(
-          fmt::format("the archive of keyspace {} has a gap after {}, because {}", series.keyspace().name(),
-                      backup::format_time(backup::convert_to_wall_time(
-                          series.wall_offsets(), std::min(series.fetched_micros(), round.start_micros))),
-                      series.end_reason()));
-    } else {
-      extend_series(round, series);
+    if (!series.end_reason().empty() || !extend_series(round, series)) {
+      const ClockMicros gap_micros =
+          series.end_micros() != 0 ? series.end_micros() : std::min(series.fetched_micros(), round.start_micros);
+      progress.gaps.push_back(fmt::format(
+          "the archive of keyspace {} has a gap after {}, because {}", series.keyspace().name(),
+          backup::format_time(backup::convert_to_wall_time(round.wall_offsets, gap_micros)), series.end_reason()));
     }
     const backup::Schema* schema = find_schema(round.later_schemas, series);
     if (series.end_reason().empty()) {
@@ -179,6 +245,8 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
     if (!entry.second.end_reason().empty()) ended_series_.push_back(entry.second);
     return !entry.second.end_reason().empty();
   });
+  for (const Series& series : dropped_series) open_series_.emplace(series.keyspace().keyspace_id(), series);
+  TIDEMARK_RETURN_IF_ERROR(store_search_end(round.end_micros));
   return progress;
 }
 
@@ -241,22 +309,50 @@ absl::Status Archiver::start_new_series(const Schemas& schemas, ClockMicros now_
   return absl::OkStatus();
 }
 
+bool Archiver::can_start_at_creation(const KeyspaceDescriptor& keyspace) const {
+  return keyspace.options().history_change_count() == 0 &&
+         keyspace.statement_times().creation_micros() > kMaxWriteAgeMicros &&
+         std::ranges::none_of(ended_series_, [&](const Series& ended) {
+           return ended.keyspace().keyspace_id() == keyspace.keyspace_id();
+         });
+}
+
+absl::Status Archiver::enforce_changed_retentions(const Schemas& schemas) {
+  for (auto& [keyspace_id, series] : open_series_) {
+    const backup::Schema* schema = find_schema(schemas, series);
+    if (schema == nullptr || get_retention_micros(schema->keyspaces(0)) == 0 ||
+        schema->keyspaces(0).options().history_change_count() == series.keyspace().options().history_change_count())
+      continue;
+    TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros enforced_micros, source_.enforce_history(schema->keyspaces(0)));
+    series.set_tagged_micros(enforced_micros + kBarrierMicros);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<Series>> Archiver::start_dropped_series(
+    const std::map<uint64_t, KeyspaceDescriptor>& keyspaces) {
+  std::vector<Series> new_series;
+  for (const auto& [keyspace_id, keyspace] : keyspaces) {
+    const bool is_selected = options_.keyspace_name.empty() || options_.keyspace_name == keyspace.name();
+    if (!is_selected || !can_start_at_creation(keyspace)) continue;
+    TIDEMARK_RETURN_IF_ERROR(store_.write_series(new_series.emplace_back(make_series_from_creation(keyspace))));
+  }
+  return new_series;
+}
+
+absl::Status Archiver::store_search_end(ClockMicros end_micros) {
+  if (!options_.keyspace_name.empty()) return absl::OkStatus();
+  label_.set_search_end_micros(end_micros);
+  return store_.write_label(label_);
+}
+
 absl::StatusOr<Series> Archiver::create_series(const KeyspaceDescriptor& keyspace, ClockMicros now_micros) {
+  const ClockMicros expiry_micros = keyspace.statement_times().creation_micros() + get_retention_micros(keyspace);
+  if (can_start_at_creation(keyspace) && expiry_micros > now_micros + kMaxWriteAgeMicros + 2 * kCopySliceMicros)
+    return make_series_from_creation(keyspace);
   Series series;
   series.set_series_id(generate_nonzero_id<uint64_t>());
   *series.mutable_keyspace() = keyspace;
-  const ClockMicros creation_micros = keyspace.statement_times().creation_micros();
-  const bool has_earlier_series = std::ranges::any_of(
-      ended_series_, [&](const Series& ended) { return ended.keyspace().keyspace_id() == keyspace.keyspace_id(); });
-  // A young keyspace's whole past is in the history, so its base copy is empty.
-  if (keyspace.options().history_change_count() == 0 && !has_earlier_series && creation_micros > kMaxWriteAgeMicros &&
-      creation_micros + get_retention_micros(keyspace) > now_micros + kMaxWriteAgeMicros + 2 * kCopySliceMicros) {
-    series.set_fetched_micros(creation_micros - kMaxWriteAgeMicros);
-    backup::BaseCopy& base = *series.add_base_copies();
-    base.set_start_micros(series.fetched_micros());
-    base.set_end_micros(creation_micros);
-    return series;
-  }
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros enforced_micros, source_.enforce_history(keyspace));
   series.set_tagged_micros(enforced_micros + kBarrierMicros);
   // The notices of the tables that this round has listed follow this time.

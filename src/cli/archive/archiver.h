@@ -51,6 +51,13 @@ class Archiver {
   absl::StatusOr<backup::WallOffsets> check_cluster_record();
   absl::StatusOr<Schemas> read_schemas();
   absl::Status start_new_series(const Schemas& schemas, ClockMicros now_micros);
+  [[nodiscard]] bool can_start_at_creation(const catalog::KeyspaceDescriptor& keyspace) const;
+  // Makes this round fetch every write that still has the previous retention.
+  absl::Status enforce_changed_retentions(const Schemas& schemas);
+  // For the keyspaces that were created and dropped between two rounds.
+  absl::StatusOr<std::vector<backup::Series>> start_dropped_series(
+      const std::map<uint64_t, catalog::KeyspaceDescriptor>& keyspaces);
+  absl::Status store_search_end(ClockMicros end_micros);
   absl::StatusOr<backup::Series> create_series(const catalog::KeyspaceDescriptor& keyspace, ClockMicros now_micros);
   absl::Status continue_base_copies(ClockMicros deadline_micros);
   // Discards a copy that may lack a tombstone above a backfilled cell of the history.

@@ -6,6 +6,7 @@
 #include "cli/archive/record_scan.h"
 #include "cli/backup/parallel_steps.h"
 #include "model/history.h"
+#include "model/history_loss.h"
 #include "model/mutation.h"
 #include "storage/rows/snapshot_chunk.h"
 
@@ -16,21 +17,25 @@ namespace {
 constexpr size_t kBufferedBytes = size_t{1} << 30;
 constexpr size_t kMaxSegmentBytes = size_t{16} << 20;
 
-// Selects the versions above `start_micros` and up to `end_micros`.
+// Selects the versions above `start_micros` and up to `end_micros`, and then the shard's last accepted loss.
 RecordScan make_history_scan(ShardId shard_id, ClockMicros start_micros, ClockMicros end_micros) {
   std::string prefix;
   storage::append_partition_prefix(prefix, shard_id, kHistoryStore, kHistoryPartitionKey);
+  std::string loss_prefix;
+  storage::append_partition_prefix(loss_prefix, shard_id, kHistoryStore, kHistoryLossPartitionKey);
   return {shard_id,
-          {storage::get_row_range(prefix, make_history_bound(start_micros + 1), make_history_bound(end_micros + 1))},
+          {storage::get_row_range(prefix, make_history_bound(start_micros + 1), make_history_bound(end_micros + 1)),
+           storage::get_row_range(loss_prefix, "", std::string(1, '\0'))},
           end_micros};
 }
 
 class HistoryFetcher {
  public:
   HistoryFetcher(ArchiveSource& source, backup::ArchiveStore& store,
-                 const std::map<uint64_t, backup::Series>& all_series, ClockMicros end_micros)
+                 const std::map<uint64_t, backup::Series>& all_series, ClockMicros search_start_micros,
+                 ClockMicros end_micros)
       : source_(source),
-        start_micros_(end_micros),
+        start_micros_(std::min(search_start_micros, end_micros)),
         end_micros_(end_micros),
         segment_bytes_(std::min(kMaxSegmentBytes, kBufferedBytes / std::max<size_t>(all_series.size(), 1))) {
     for (const auto& [keyspace_id, series] : all_series) {
@@ -87,14 +92,30 @@ class HistoryFetcher {
     first_micros = std::min(first_micros, version_micros);
   }
 
+  void record_dropped_keyspace(std::string_view payload) {
+    catalog::RemovalNotice notice;
+    if (!notice.ParseFromString(std::string(payload)) || notice.has_table()) return;
+    const MutexLock lock(mutex_);
+    result_.dropped_keyspaces[notice.keyspace().keyspace_id()] = notice.keyspace();
+  }
+
   absl::Status add_record(ShardId shard_id, const storage::ChunkRecord& record) {
     if (record.parsed_key.store_name != kHistoryStore) return absl::OkStatus();
+    if (record.parsed_key.partition_key == kHistoryLossPartitionKey) {
+      Cell cell;
+      const MutexLock lock(mutex_);
+      if (RecordReader(record.record).read_cell(cell)) result_.recovery_sum += cell.version.clock_micros;
+      return absl::OkStatus();
+    }
     const std::optional<HistoryEntry> entry = read_history_entry(record.record);
     if (!entry)
       return absl::DataLossError(fmt::format("shard {} has a malformed history entry", to_underlying(shard_id)));
     const auto target = targets_.find(entry->keyspace_id);
-    if (target == targets_.end() || record.parsed_key.clustering_key < target->second.start_key)
+    if (target == targets_.end()) {
+      if (entry->kind == HistoryKind::kRemovalNotice) record_dropped_keyspace(entry->payload);
       return absl::OkStatus();
+    }
+    if (record.parsed_key.clustering_key < target->second.start_key) return absl::OkStatus();
     if (entry->kind != HistoryKind::kRemovalNotice) {
       const bool is_movable_part = entry->kind == HistoryKind::kMovablePart;
       const MutationHeader header = read_mutation_header(entry->payload).value_or(MutationHeader{});
@@ -127,9 +148,10 @@ absl::Status request_closure(ArchiveSource& source, ClockMicros end_micros, size
 }
 
 absl::StatusOr<FetchResult> fetch_history(ArchiveSource& source, backup::ArchiveStore& store,
-                                          const std::map<uint64_t, backup::Series>& all_series, ClockMicros end_micros,
+                                          const std::map<uint64_t, backup::Series>& all_series,
+                                          ClockMicros search_start_micros, ClockMicros end_micros,
                                           size_t thread_count) {
-  return HistoryFetcher(source, store, all_series, end_micros).fetch_segments(thread_count);
+  return HistoryFetcher(source, store, all_series, search_start_micros, end_micros).fetch_segments(thread_count);
 }
 
 }  // namespace tidemark::cli

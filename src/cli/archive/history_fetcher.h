@@ -18,7 +18,8 @@ struct FetchedHistory {
 };
 
 struct FetchResult {
-  std::map<uint64_t, FetchedHistory> histories;  // By keyspace id.
+  std::map<uint64_t, FetchedHistory> histories;                       // By keyspace id.
+  std::map<uint64_t, catalog::KeyspaceDescriptor> dropped_keyspaces;  // Those without a series, by id.
   uint64_t recovery_sum = 0;
   ClockMicros clock_micros = 0;  // After the last read.
 };
@@ -27,8 +28,9 @@ struct FetchResult {
 absl::Status request_closure(ArchiveSource& source, ClockMicros end_micros, size_t thread_count);
 
 // Writes the segments that follow those of each of `all_series`, by keyspace id, but not its head.
+// Finds at least the dropped keyspaces whose notices follow `search_start_micros`.
 absl::StatusOr<FetchResult> fetch_history(ArchiveSource& source, backup::ArchiveStore& store,
-                                          const std::map<uint64_t, backup::Series>& all_series, ClockMicros end_micros,
-                                          size_t thread_count);
+                                          const std::map<uint64_t, backup::Series>& all_series,
+                                          ClockMicros search_start_micros, ClockMicros end_micros, size_t thread_count);
 
 }  // namespace tidemark::cli

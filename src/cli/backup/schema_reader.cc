@@ -101,6 +101,7 @@ backup::StoreSelection select_stores(const backup::Schema& schema) {
     backup::Store& store = stores[store_name] = backup::make_store(store_name);
     const auto table_schema = cql::TableSchema::create_schema(*keyspaces.at(table.keyspace_id()), table);
     store.set_has_clustering_scales(table_schema.ok() && (*table_schema)->has_clustering_scales);
+    store.set_has_wrong_counter_store(table_schema.ok() && (*table_schema)->has_wrong_counter_store);
   }
   return stores;
 }

@@ -40,12 +40,12 @@ bool is_replaced(const CopyReport& copy) {
 // Keeps the cells that have expired, which the restore omits, because `now_micros` only estimates the cluster time.
 absl::StatusOr<backup::ShardFile> write_rows(const server::CopyAccess& access, ShardId shard_id,
                                              const std::vector<backup::Store>& stores, ClockMicros now_micros,
-                                             const std::string& directory) {
+                                             ClockMicros closed_micros, const std::string& directory) {
   auto pinned_shard = access.await_result<std::unique_ptr<storage::PinnedShard>>(
       [&](auto on_done) { access.store.pin_shard(shard_id, std::move(on_done)); });
   backup::ShardView view(shard_id, std::move(pinned_shard), /*closed_micros=*/0);
   view.keep_expired_cells();
-  return view.write_files(stores, now_micros, directory);
+  return view.write_files(stores, now_micros, closed_micros, directory);
 }
 
 absl::Status add_attribute_ids(const std::string& chunk, ExportedCatalog& copy) {
@@ -183,15 +183,15 @@ class Exporter {
   }
 
   absl::Status write_row_files(const ExportSchema& schema) {
-    auto now_micros = static_cast<ClockMicros>(absl::ToUnixMicros(absl::Now()));
-    for (const CopyReport& copy : node_.get_copies())
-      now_micros = std::max<ClockMicros>(now_micros, copy.closed_micros());
+    const ClockMicros closed_micros =
+        std::ranges::max(node_.get_copies(), {}, &CopyReport::closed_micros).closed_micros();
+    const auto now_micros = std::max<ClockMicros>(absl::ToUnixMicros(absl::Now()), closed_micros);
     std::vector<backup::ShardFile> row_files(catalogs_.size());
     const auto write_file = [&](size_t index) -> absl::Status {
       const ExportedCatalog& copy = catalogs_[index];
       TIDEMARK_ASSIGN_OR_RETURN(row_files[index],
                                 write_rows(node_.get_access(), static_cast<ShardId>(copy.catalog.shard_id()),
-                                           schema.select_stores(copy), now_micros, options_.directory));
+                                           schema.select_stores(copy), now_micros, closed_micros, options_.directory));
       return absl::OkStatus();
     };
     TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Exporting rows", catalogs_.size(), kThreadCount, write_file));

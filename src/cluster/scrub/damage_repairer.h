@@ -25,6 +25,7 @@ class DamageRepairer {
   // Continues from what the replicas have left of such ranges: writes may be missing, and deleted rows may return.
   // Does not apply to damage that is found later, and ends after `duration`.
   void accept_loss(Duration duration = std::chrono::minutes(1));
+  [[nodiscard]] storage::DamageReport get_damage() const { return environment_.store.get_damage_repair().get_damage(); }
   // Makes the last acceptance end after `duration` from now.
   void renew_acceptance(Duration duration) { acceptance_end_time_ = environment_.scheduler.get_time() + duration; }
 

@@ -31,6 +31,17 @@ absl::Status convert_load_error(const absl::Status& error) {
   return make_unavailable_error(Consistency::kQuorum, std::string(error.message()));
 }
 
+absl::Status check_counter_store(const TableSchema& schema) {
+  if (!schema.has_wrong_counter_store) return absl::OkStatus();
+  return make_invalid_error(
+      "table {0}.{1} was restored through release 0.5, and its store cannot sum counters. After the upgrade of all "
+      "nodes, "
+      "`tidemark backup --keyspace {0}` sums them: restore that backup with --table {1} --as OTHER, TRUNCATE this "
+      "table, "
+      "and add the restored values to it",
+      schema.keyspace, schema.name);
+}
+
 void load_table(QueryContext& context, WorkScheduler& work, const TableAccess& access, size_t index,
                 catalog::Freshness freshness, TableLoads& loads) {
   const QualifiedName& name = access.table;
@@ -129,6 +140,7 @@ Coroutine<absl::Status> StatementPlanner::update_plan(QueryContext& context, Wor
                                 [&] { loads.status = build_plan(statement, *loads.plan); });
   absl::Status status = check_keyspaces(statement, *loads.plan);
   status.Update(loads.status);
+  for (const PlannedTable& table : loads.plan->tables) status.Update(check_counter_store(*table.schema));
   if (status.ok()) status = install_plan(statement, std::move(loads.plan));
   if (status.ok() || is_strong) co_return status;
   loads.plan.reset();

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/status_macros.h"
+#include "catalog/counter_tables.h"
 #include "catalog/descriptor_records.h"
 #include "catalog/descriptors.pb.h"
 #include "catalog/recovery_ids.h"
@@ -88,6 +89,7 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
       .generation_start_micros = catalog::find_generation_start(table).value_or(0),
       .is_truncated = table.generation_start().is_truncation(),
       .is_in_backfill_mode = table.options().keeps_tombstones(),
+      .has_wrong_counter_store = catalog::has_wrong_counter_store(table),
       .conversion_rules = table.has_cassandra_conversions() ? ConversionRules::kFormat5
                           : table.unmaps_addresses()        ? ConversionRules::kFormat4
                                                             : ConversionRules::kFormat1};

@@ -63,6 +63,8 @@ struct TableSchema {
   bool is_truncated = false;                  // A truncation began the generation.
   bool is_virtual = false;
   bool is_in_backfill_mode = false;  // It takes explicit timestamps of any age.
+  // It has counter columns but no counter store, because a node of release 0.5 has restored it.
+  bool has_wrong_counter_store = false;
   ConversionRules conversion_rules = ConversionRules::kFormat1;
   bool has_clustering_scales = false;  // A clustering column has_key_scales.
   // The partition key, the clustering columns, the static columns, then the regular columns.

@@ -89,7 +89,8 @@ class ShardScanner {
     scanned_bytes_ += key.size();
     const std::string_view start_position = get_position(start_, key);
     const std::string_view end_position = get_position(end_, key);
-    if (limits_.sums_counters && is_counter_store(store_name_) && parsed->kind != RecordKind::kPartitionTombstones)
+    if (limits_.sums_counters && (limits_.sums_every_store || is_counter_store(store_name_)) &&
+        parsed->kind != RecordKind::kPartitionTombstones)
       return start_position.empty() ? visit_totals(scanned) : absl::OkStatus();
     if (is_split_record(record) || record.size() > limits_.max_record_bytes || !start_position.empty() ||
         !end_position.empty()) {

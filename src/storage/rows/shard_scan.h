@@ -27,6 +27,7 @@ struct ShardScanLimits {
   size_t max_record_bytes = SIZE_MAX;  // A larger record is visited in pieces, as a split one always is.
   // A row of a counter store is visited whole, as the result of sum_counter_row, by the scan that includes its start.
   bool sums_counters = false;
+  bool sums_every_store = false;  // Treats each store as a counter store.
 };
 
 // Visits the records of all unfenced stores in `cursors` (storage/rows/record_pieces.h), whose empty members stand for

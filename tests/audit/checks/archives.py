@@ -4,10 +4,19 @@ from collections.abc import Iterator
 
 from audit.history import Operation, Violation
 
+OFFSET_FAULT_NAMES = ("cut_power", "kill_nodes", "kill_time_servers", "step_wall_clock")
+
 
 def check_final_restores(history: list[Operation]) -> Iterator[Violation]:
-    """Once the faults have ended, archiving and restoring succeed, unless `recover` has left a gap."""
-    if not any(note.kind == "note" and "tidemark recover" in note.statement for note in history):
+    """Once the faults have ended, archiving and restoring succeed, unless `recover` has left a gap.
+
+    A fault that moves the wall offset makes the times around it ambiguous.
+    """
+    notes = "\n".join(note.statement for note in history if note.kind == "note")
+    may_be_ambiguous = any(f"injecting {name}" in notes for name in OFFSET_FAULT_NAMES)
+    if "tidemark recover" not in notes:
         for operation in history:
+            if may_be_ambiguous and "is ambiguous" in operation.error:
+                continue
             if operation.kind in ("last_archive", "last_restore") and not operation.is_success:
                 yield Violation("archive", operation.error, [operation])

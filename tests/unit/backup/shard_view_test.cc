@@ -6,6 +6,7 @@
 #include "backup/intent_recorder.h"
 #include "backup/snapshot_cut.h"
 #include "backup/store.h"
+#include "model/counter_cells.h"
 #include "model/logical_counter.h"
 #include "model/mutation.h"
 #include "support/memory_store.h"
@@ -52,7 +53,7 @@ class ShardViewTest : public testing::Test {
     for (bool is_exhausted = false; !is_exhausted;) {
       RowBlockWriter writer;
       is_exhausted =
-          view.copy_page(make_store(kStore), ++block_count_ * kSecondMicros, position, writer, split_bytes).value();
+          view.copy_page(copied_store_, ++block_count_ * kSecondMicros, position, writer, split_bytes).value();
       WriteRequest request;
       *request.mutable_block() = writer.finish_block(0).value();
       (*request.mutable_targets())[kStore.table_id] = make_store(kStore);
@@ -76,6 +77,7 @@ class ShardViewTest : public testing::Test {
   const ShardId shard_id_ = get_partition_shard(kPartitionKey);
   test::TaskQueue loop_;
   storage::MemoryStore store_{loop_};
+  Store copied_store_ = make_store(kStore);
   size_t block_count_ = 0;
   size_t row_count_ = 0;
 };
@@ -178,6 +180,39 @@ TEST_F(ShardViewTest, CutOmitsReportedLateWriteAndRejectsUnreportedOne) {
     cut.late_versions = {late_version};
     EXPECT_THAT(select_mutations(cut, 120, is_later), testing::Pair(0, false));
   }
+}
+
+// F27.
+TEST_F(ShardViewTest, SumsTheCountersOfAnOrdinaryStore) {
+  const auto encode_amount = [](char amount) { return std::string(7, '\0') + amount; };
+  store_.apply_mutation(shard_id_, make_write(10, "row", encode_amount(100)));
+  for (const ClockMicros version_micros : {20, 30}) {
+    store_.apply_mutation(shard_id_, make_mutation(version_micros, [&](MutationBuilder& builder) {
+                            builder.begin_row("row");
+                            builder.set_element(1, make_increment_key(version_micros, {}, 0), encode_amount(5));
+                          }));
+  }
+  ScanPosition position;
+  position.set_first_token(get_first_token(shard_id_));
+  RowBlockWriter writer;
+  ASSERT_TRUE(ShardView(shard_id_, pin_shard(), 0).copy_page(copied_store_, 40, position, writer).value());
+  WriteRequest unsummed;
+  *unsummed.mutable_block() = writer.finish_block(0).value();
+  (*unsummed.mutable_targets())[kStore.table_id] = make_store({kStore.table_id, 1, kCounterStoreFormat});
+  EXPECT_TRUE(absl::IsInvalidArgument(decode_row_block(unsummed, 0).status()));
+
+  copied_store_.set_has_wrong_counter_store(true);
+  EXPECT_THAT(copy_cells(ShardView(shard_id_, pin_shard(), 0)), ElementsAre("row/=" + encode_amount(110)));
+}
+
+// F33.
+TEST_F(ShardViewTest, BlockIsNotOlderThanItsCells) {
+  store_.apply_mutation(shard_id_, make_write(30, "row", "value"));
+  ScanPosition position;
+  position.set_first_token(get_first_token(shard_id_));
+  RowBlockWriter writer;
+  ASSERT_TRUE(ShardView(shard_id_, pin_shard(), 0).copy_page(copied_store_, 40, position, writer).value());
+  EXPECT_EQ(writer.finish_block(20).value().read_time_micros(), 30);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "catalog/descriptor_records.h"
 #include "cli/archive/archive_replay.h"
 #include "model/history.h"
+#include "model/history_loss.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 #include "model/token.h"
@@ -62,11 +63,31 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     return step_micros;
   }
 
-  void change_retention(uint32_t seconds) {
+  // A node of release 0.6 records no change.
+  void change_retention(uint32_t seconds, bool is_recorded = true) {
     catalog::KeyspaceOptions& options = *schema.mutable_keyspaces(0)->mutable_options();
     options.set_history_retention_seconds(seconds);
     options.set_history_change_count(options.history_change_count() + 1);
+    if (!is_recorded) return;
+    catalog::HistoryChange& change = *options.add_history_changes();
+    change.set_change_count(options.history_change_count());
+    change.set_clock_micros(now_micros);
+    change.set_retention_seconds(seconds);
   }
+
+  void drop_keyspace() {
+    catalog::RemovalNotice notice;
+    schema.mutable_keyspaces(0)->set_removal_micros(++now_micros);
+    schema.mutable_tables(0)->set_state(catalog::OBJECT_STATE_DROPPING);
+    schema.mutable_tables(0)->mutable_next_generation_start()->set_clock_micros(now_micros);
+    finish_drop();
+    *notice.mutable_keyspace() = schema.keyspaces(0);
+    store_.apply_mutation({}, make_history_mutation({kKeyspaceId, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
+                                                    notice.SerializeAsString()));
+    schema.Clear();
+  }
+
+  void accept_loss() { store_.apply_mutation(ShardId{9}, make_history_loss_mutation(++now_micros)); }
 
   // The cells of an insert with `cell_micros` have that version.
   void write_row(const std::string& key, bool is_delete = false, ClockMicros cell_micros = 0) {
@@ -216,6 +237,7 @@ class ArchiverTest : public testing::Test {
     if (manifest.schema().tables().empty()) return absl::NotFoundError("no table");
     Keys keys;
     const auto add_keys = [&](backup::RowBlock block) {
+      read_times_.insert(block.read_time_micros());
       backup::WriteRequest request;
       for (const uint64_t id : {2000, 2001}) (*request.mutable_targets())[id] = backup::make_store({id});
       *request.mutable_block() = std::move(block);
@@ -244,7 +266,8 @@ class ArchiverTest : public testing::Test {
   }
 
   FakeCluster cluster_;
-  backup::Manifest manifest_;  // Of the last restore.
+  std::set<ClockMicros> read_times_;  // Of all restored blocks.
+  backup::Manifest manifest_;         // Of the last restore.
   test::TemporaryDirectory directory_;
   backup::ArchiveStore store_{directory_.get_path()};
   net::FileDescriptor lock_ = store_.open_for_writing("0000000000000000").value();
@@ -270,12 +293,95 @@ TEST_F(ArchiverTest, WritesWithoutHistoryBetweenTwoRoundsAreAGap) {
   cluster_.change_retention(0);
   const ClockMicros lost_micros = write_row("a");
   cluster_.change_retention(600);
-  EXPECT_EQ(run_rounds(1).pending_keyspace_count, 1);
+  const ArchiveProgress progress = run_rounds(1);
+  EXPECT_EQ(progress.pending_keyspace_count, 1);
+  EXPECT_THAT(progress.gaps, ElementsAre(HasSubstr("history_retention_seconds was changed")));
   run_rounds(3);
   const ClockMicros last_micros = write_row("b");
   run_rounds(1);
   EXPECT_THAT(get_refusal(lost_micros), HasSubstr("history_retention_seconds was changed"));
   EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b"}));
+}
+
+// F32.
+TEST_F(ArchiverTest, AnotherRetentionContinuesTheSeries) {
+  Keys keys;
+  run_rounds(1);
+  for (const auto& [seconds, is_recorded] : {std::pair(900, false), std::pair(300, true)}) {
+    const ClockMicros time_micros = write_row(*keys.insert(std::to_string(seconds)).first);
+    cluster_.now_micros += 100 * kSecond;
+    if (is_recorded) cluster_.change_retention(1200);
+    cluster_.change_retention(seconds, is_recorded);
+    const ArchiveProgress progress = run_rounds(1);
+    EXPECT_THAT(progress.gaps, IsEmpty());
+    EXPECT_EQ(progress.pending_keyspace_count, 0);
+    EXPECT_EQ(restore_keys(time_micros).value(), keys);
+  }
+}
+
+// The parameter is the new retention, with which the later write has expired or has no entry.
+class RetentionEndTest : public ArchiverTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(RetentionEndTest, SeriesReachesTheChange) {
+  run_rounds(1);
+  const ClockMicros kept_micros = write_row("a");
+  cluster_.now_micros += 100 * kSecond;
+  cluster_.change_retention(GetParam());
+  const ClockMicros lost_micros = write_row("b");
+  cluster_.now_micros += 100 * kSecond;
+  EXPECT_EQ(run_rounds(1).gaps.size(), GetParam() == 0 ? 0 : 1);
+  EXPECT_EQ(restore_keys(kept_micros).value(), Keys({"a"}));
+  EXPECT_THAT(get_refusal(lost_micros), HasSubstr("history_retention_seconds was changed"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Retentions, RetentionEndTest, testing::Values(0, 60));
+
+TEST_F(ArchiverTest, DropWithoutNoticeAfterTheHistoryHasEndedIsAGap) {
+  run_rounds(1);
+  const ClockMicros time_micros = write_row("a");
+  cluster_.now_micros += 100 * kSecond;
+  cluster_.change_retention(0);
+  cluster_.schema.clear_tables();
+  EXPECT_THAT(run_rounds(1).gaps, ElementsAre(HasSubstr("history_retention_seconds was changed")));
+  EXPECT_THAT(get_refusal(time_micros), HasSubstr("is outside the archive"));
+}
+
+// L12.
+TEST_F(ArchiverTest, KeyspaceThatLivesBetweenTwoRoundsIsArchived) {
+  const backup::Schema schema = std::exchange(cluster_.schema, {});
+  run_rounds(1);
+  cluster_.schema = schema;
+  cluster_.schema.mutable_keyspaces(0)->mutable_statement_times()->set_creation_micros(cluster_.now_micros);
+  const ClockMicros time_micros = write_row("a");
+  cluster_.drop_keyspace();
+  for (const size_t pending_count : {1, 0, 0}) {
+    restart_archiver();
+    EXPECT_EQ(run_rounds(1).pending_keyspace_count, pending_count);
+  }
+  EXPECT_EQ(restore_keys(time_micros).value(), Keys({"a"}));
+  EXPECT_EQ(count_objects("series-"), 1);
+}
+
+// L12. The round that waited for the damaged range must notice it, although the row is above its end.
+TEST_F(ArchiverTest, AcceptedLossIsAGap) {
+  run_rounds(1);
+  const ClockMicros time_micros = write_row("a");
+  cluster_.before_read = [&, is_accepted = false](const backup::ArchiveReadRequest& /*request*/) mutable {
+    if (cluster_.now_micros > time_micros + 5 * kSecond && !std::exchange(is_accepted, true)) cluster_.accept_loss();
+    return absl::OkStatus();
+  };
+  EXPECT_THAT(run_rounds(1).gaps, ElementsAre(HasSubstr("--accept-loss")));
+  EXPECT_THAT(get_refusal(time_micros), HasSubstr("is outside the archive"));
+  EXPECT_EQ(run_rounds(3).pending_keyspace_count, 0);
+}
+
+// F33.
+TEST_F(ArchiverTest, BlocksHaveTheTimeOfTheRestore) {
+  const ClockMicros time_micros = write_row("a") + 5;
+  cluster_.now_micros += kSecond;
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(time_micros).value(), Keys({"a"}));
+  EXPECT_THAT(read_times_, ElementsAre(time_micros));
 }
 
 TEST_F(ArchiverTest, FailedRoundIsRepeated) {

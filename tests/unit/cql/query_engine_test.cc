@@ -50,6 +50,16 @@ TEST_F(QueryEngineTest, MapsWriteOutcomesToErrors) {
   EXPECT_THAT(execute_text("SELECT * FROM t"), FailsWith(ErrorCode::kReadTimeout));
 }
 
+// F27.
+TEST_F(QueryEngineTest, CounterTableWithAnOrdinaryStoreRefusesStatementsUntilItIsTruncated) {
+  const std::vector<std::string> columns = {"key k int", "total counter"};
+  define_table("totals", columns, {1001, 1, kCompactStoreFormat});
+  for (const char* text : {"UPDATE totals SET total = total + 1 WHERE k = 1", "SELECT * FROM totals"})
+    EXPECT_THAT(std::string(execute_text(text).status().message()), HasSubstr("TRUNCATE this table"));
+  define_table("totals", columns, {1001, 2, kCounterStoreFormat});
+  run_write("UPDATE totals SET total = total + 1 WHERE k = 1");
+}
+
 TEST_F(QueryEngineTest, ScanWithLimitReadsOnlyTheShardsThatItNeeds) {
   // About 20 rows in each shard.
   for (int key = 0; key < 5120; ++key) run_write("INSERT INTO t (k, c) VALUES (" + std::to_string(key) + ", 1)");

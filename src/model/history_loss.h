@@ -1,0 +1,22 @@
+// `tidemark repair --accept-loss` can remove entries from a shard's history. It first writes one row, which an archiver
+// reads after the entries, and whose version tells it that its series has a gap (docs/formats/archive.md).
+#pragma once
+
+#include "model/history.h"
+#include "model/mutation.h"
+
+namespace tidemark {
+
+inline constexpr std::string_view kHistoryLossPartitionKey = "loss";
+
+// Returns a stamped mutation.
+inline std::string make_history_loss_mutation(ClockMicros now_micros) {
+  MutationBuilder builder(kHistoryStore, kHistoryLossPartitionKey);
+  builder.begin_row("");
+  builder.set_cell(1, {});
+  std::string mutation = builder.finish_mutation();
+  stamp_mutation(mutation, {.clock_micros = now_micros});
+  return mutation;
+}
+
+}  // namespace tidemark
