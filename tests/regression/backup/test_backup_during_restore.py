@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -62,6 +63,7 @@ def test_restore_that_finishes_during_the_snapshot_is_held_whole(new_cluster: Lo
         relay.is_dropped = delay_last_step
         backup = executor.submit(run_transfer, cluster, "backup", tmp_path / "nightly")
         assert has_pinned_rows.wait(TIMEOUT_SECONDS)
+        time.sleep(1.5)  # A restore dates its rows back by 1 s, and they must follow the snapshot's cut.
         run_transfer(cluster, "restore", tmp_path / "tenant", "--as=restored")
         has_restored.set()
         assert backup.result()["row_count"] == 2 * ROW_COUNT
