@@ -75,6 +75,11 @@ ClockReply TimeServer::answer_request(const ClockRequest& request, MonotonicTime
 
 void TimeServer::update_clock(const cluster::TimeServerSet& servers, const ServerObservations& peers,
                               MonotonicTime now) {
+  for (const auto& [node_id, peer] : peers) {
+    if (peer.ceiling <= max_peer_ceiling_) continue;
+    max_peer_ceiling_ = peer.ceiling;
+    peer_ceiling_time_ = now;
+  }
   if (anchor_nanos_ != 0) {
     steer_clock(peers, now);
   } else if (can_start(servers, peers, now)) {
@@ -159,11 +164,11 @@ void TimeServer::start_clock(const cluster::TimeServerSet& servers, const Server
   time_jump_.reset();
   const ClockMicros estimate = std::get<ClockMicros>(start_time);
   // A peer that stopped after this server has a ceiling up to a lease further ahead than the wait below covers.
-  const auto has_recent_ceiling = [estimate](const auto& peer) {
-    return peer.second.ceiling > estimate + kCeilingSlackMicros &&
-           peer.second.ceiling <= estimate + kLeaseMicros + 2 * kCeilingSlackMicros;
-  };
-  if (peer_times.empty() && absl::c_any_of(peers, has_recent_ceiling)) return;
+  // Only its age shows that, since the estimate may come from a wall clock that is behind.
+  if (peer_times.empty() && max_peer_ceiling_ > estimate + kCeilingSlackMicros &&
+      now < peer_ceiling_time_ + kLeaseExpiryDelay) {
+    return;
+  }
   // A ceiling is ahead of the time at which it was written. Waiting for it, instead of jumping to it, keeps the clock
   // from starting ahead of the wall clocks or of its running peers, to which it could only slew back.
   const uint64_t max_wait_micros = peer_times.empty() ? kCeilingSlackMicros : 2 * (kLeaseMicros + kCeilingSlackMicros);

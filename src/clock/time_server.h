@@ -62,6 +62,8 @@ class TimeServer {
   MonotonicTime stop_time_;  // No lease has been granted between this time and the start of the clock.
   ClockMicros ceiling_ = 0;  // Durable. Zero if this disk has never served time.
   bool is_persisting_ = false;
+  ClockMicros max_peer_ceiling_ = 0;  // And when it was first reported.
+  MonotonicTime peer_ceiling_time_;
   ClockMicros floor_ = 0;  // No lease is granted below it.
   std::set<uint64_t> founder_nonces_;
   std::map<NodeId, RegionIndex> regions_;  // Of all members.

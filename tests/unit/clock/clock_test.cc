@@ -515,6 +515,24 @@ TEST(ClockTest, OverlappingRestartsKeepTheClusterTimeAtTheWallClocks) {
   }
 }
 
+// K1003.
+TEST(ClockTest, OverlappingRestartsBesideALaggingWallClockDoNotAdvanceTheClusterTime) {
+  for (Duration delay = 0ms; delay < 2s; delay += 300ms) {
+    ClockCluster cluster(1, {});
+    start_and_settle(cluster);
+    cluster.machines[1].wall_offset = -5s;
+    for (const size_t index : {0, 1}) cluster.stop_node(index);
+    cluster.start_stopped_nodes();
+    cluster.run_writes(delay);
+    cluster.stop_node(2);
+    cluster.start_stopped_nodes();
+    cluster.run_writes(6s);
+    ASSERT_TRUE(cluster.is_ready(0));
+    EXPECT_LT(cluster.get_clock_error(0) / 1ms, 5) << "delay_ms=" << delay / 1ms;
+    EXPECT_EQ(cluster.results.order_violation_count, 0);
+  }
+}
+
 TEST(ClockTest, StartsAtMedianWallClockAndIgnoresLaterSteps) {
   ClockCluster cluster(1, {});
   cluster.machines[0].wall_offset = 1h;
