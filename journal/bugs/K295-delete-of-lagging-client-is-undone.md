@@ -25,6 +25,11 @@ cannot see the entry that node 2 has logged. Both attempts passed this bug's tes
 | Give a late write without a conflict the version of its arrival | A delayed insert undid an acknowledged delete that was waiting in node 2, in 4 of 4 trials. |
 | Refuse a late write unless all three replicas answer | Speculative attempts fail beside a paused node, and so does the test of [K38](K38-resumed-node-fails-requests.md). |
 
+A third attempt used the connection's history, since a constant lag shows in the least age of its requests. It refused every write of a connection whose
+first ten requests had all been over 50 ms old. This bug's test then passed, with 2 s of history. But a Python client with a correct clock and speculative attempts
+got 125 errors in three pauses of 1.5 s of its region's only node, and none without the change: its connections to the other regions carry only speculative attempts.
+A check on all three replicas for such connections was not built. It would fail the same writes, because the paused node is one of the three.
+
 Not built: node 2 withdraws its entry after the heal. It cannot know whether a peer has logged, and so committed, that entry without a
 new agreement among the replicas.
 
@@ -53,6 +58,10 @@ The living nodes receive the same bytes at the same times, so they act alike. In
 exist. In execution 2 the row then exists too, although the delete started 100 ms after the insert. The same holds for any lag that
 is accepted as a delay. To refuse either write would fail correct clients at every node failure, whenever two writes to one cell are closer together than the
 speculation delay.
+
+A history does not separate the two. Let X have sent any number of earlier requests. In execution 1, their first attempts all went to node 1 over a stalled
+connection, and node 0 got the speculative ones after 200 ms. In execution 2, X sent them to node 0 with its lagging clock. Each was 200 ms old, and no node saw an earlier attempt.
+`test_connection_with_only_speculative_attempts_outlasts_a_dead_node` is that history.
 
 So δ between two clients cannot be less than the difference of their clocks, as on Cassandra. It is an assumption in `docs/guarantees.md`. The limits on timestamps
 bound it by 8 s, and a write that was acknowledged before the other arrived never wins that way.

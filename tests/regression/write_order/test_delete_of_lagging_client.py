@@ -36,11 +36,30 @@ def test_equally_delayed_writes_of_two_clients_succeed_in_order(new_cluster: Loc
     check_promise(run_statement(new_cluster, 0, make_select(0)), [("later",)], "the row")
 
 
+def send_lagging_writes(client: StampedClient, lag_micros: int) -> None:
+    """Gives the connection a history of 2 s in which every request has the age `lag_micros`."""
+    for key in range(100, 120):
+        get_outcome(client.send_statement(make_insert(key, "history"), timestamp_micros=get_wall_micros() - lag_micros))
+        time.sleep(0.1)
+
+
+def test_connection_with_only_speculative_attempts_outlasts_a_dead_node(new_cluster: LocalCluster) -> None:
+    """A constant lag has the history of a connection whose first attempts all go to a stalled node."""
+    start_item_cluster(new_cluster)
+    time.sleep(1)  # So that the table is older than the delay.
+    with StampedClient(new_cluster.nodes[0]) as client:
+        send_lagging_writes(client, CLOCK_LAG_MICROS)
+        new_cluster.kill_nodes(1)
+        attempt = client.send_statement(make_delete(0), timestamp_micros=get_wall_micros() - CLOCK_LAG_MICROS)
+        check_promise(get_outcome(attempt), ACKNOWLEDGED, "P1.6: the outcome of the speculative attempt")
+
+
 def delete_beside_isolated_insert(cluster: LocalCluster, lag_micros: int) -> Iterator[tuple[object, list[Any]]]:
     """Yields, for each trial, the outcome of a delete that starts 500 ms after an insert, and the converged rows."""
     start_item_cluster(cluster)
     time.sleep(2)  # So that the table is older than `lag_micros`.
     with StampedClient(cluster.nodes[0]) as deleting, StampedClient(cluster.nodes[2]) as inserting:
+        send_lagging_writes(deleting, lag_micros)
         for key in range(TRIAL_COUNT):
             run_statements(inserting, make_insert(-1, "ready"))
             cluster.partition_nodes(2)
