@@ -20,7 +20,7 @@ Writes without a timestamp, and those whose timestamps precede one, are in two r
 A request whose timestamp is over 50 ms below an earlier one is a retry, and is not compared with them.
 
 The `cql` simulation got the features `equal_timestamps` and `mixed_timestamps`, which only `--with` selects, so that other seeds keep their histories.
-Without the fix, `equal_timestamps` failed 17 of 40 seeds.
+Without the fix, `equal_timestamps` failed 17 of 40 seeds. With only the comparison of mixed writes disabled, `mixed_timestamps` failed 28 of 40.
 The first fix checked only plain writes, and 3 of 150 seeds then showed K1120.
 
 ## The arrival is an interval

@@ -321,10 +321,15 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
   if (awaits_poll && now - assigned.assignment_time > kMaxWriteAge) return std::nullopt;
   assigned.is_suspect = assigned.awaits_new_samples || awaits_poll;
   if (!assigned.is_suspect) {
-    if (earliest > version_micros) return Duration::zero();
+    // By then, the client's own clock has passed the version too, so that its next USING TIMESTAMP is higher.
+    const std::chrono::microseconds lead(assigned.version.clock_micros - assigned.start.micros);
+    const Duration min_delay = assigned.start.version_half_micros == 0
+                                   ? Duration::zero()
+                                   : std::max(assigned.start.arrival_time + lead - now, Duration::zero());
+    if (earliest > version_micros) return min_delay;
     Duration delay = std::chrono::microseconds(version_micros - earliest + 2);
     delay += 2 * delay / kRateErrorDivisor;
-    if (now + delay < bounds.expiry_time) return delay;
+    if (now + delay < bounds.expiry_time) return std::max(delay, min_delay);
     assigned.is_suspect = true;
   }
   return now < bounds.expiry_time + kNewBoundsTimeout ? std::optional(kSuspectRecheckInterval) : std::nullopt;

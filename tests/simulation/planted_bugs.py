@@ -942,7 +942,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "ignoring the driver's timestamp",
         "src/cql/session/request_stamper.cc",
-        "stamp.timestamp_micros_\n          ? reference.date_timestamp",
+        "stamp.timestamp_micros_ ? reference.date_timestamp",
         "false ? reference.date_timestamp",
         "driver",
     ),

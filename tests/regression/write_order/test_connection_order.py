@@ -10,7 +10,7 @@ import pytest
 
 from support.cluster import LocalCluster, open_cluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
 
 Request = tuple[bytes, Future[Any]]
@@ -20,6 +20,7 @@ Request = tuple[bytes, Future[Any]]
 def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     with open_cluster(tmp_path_factory.mktemp("connection_order") / "cluster") as cluster:
         start_item_cluster(cluster)
+        time.sleep(1)  # So that the table is older than a late write.
         yield cluster
 
 
@@ -81,3 +82,25 @@ def test_unstamped_insert_in_paused_node_loses_to_later_delete(shared_cluster: L
                 shared_cluster.resume_nodes(2)
             get_outcome(insertion)
             check_promise(run_statement(shared_cluster, 0, make_select(key)), [], f"P9: the deleted row {key}")
+
+
+def test_explicit_timestamp_after_acknowledgement_wins_with_lagging_clock(shared_cluster: LocalCluster) -> None:
+    """K1123."""
+    lag_seconds = 0.02
+    with StampedClient(shared_cluster.nodes[0]) as client:
+        for key in range(500, 510):
+            client.execute_statement(make_insert(key, "deleted"), timestamp_micros=get_wall_micros(-lag_seconds))
+            now_micros = get_wall_micros(-lag_seconds)
+            text = f"DELETE FROM app.items USING TIMESTAMP {now_micros} WHERE id = {key}"
+            client.execute_statement(text, timestamp_micros=now_micros)
+            check_promise(run_statement(shared_cluster, 0, make_select(key)), [], f"the deleted row {key}")
+
+
+@mark_open_bug("K1122")
+def test_late_attempt_does_not_undo_late_write_with_its_timestamp(shared_cluster: LocalCluster) -> None:
+    timestamp_micros = get_wall_micros(-0.2)
+    with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[0]) as other_client:
+        for value in ("first", "last"):
+            client.execute_statement(make_insert(400, value), timestamp_micros=timestamp_micros)
+        get_outcome(other_client.send_statement(make_insert(400, "first"), timestamp_micros=timestamp_micros))
+    check_promise(run_statement(shared_cluster, 0, make_select(400)), [("last",)], "the row after another attempt")

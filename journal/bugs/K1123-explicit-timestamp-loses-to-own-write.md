@@ -1,0 +1,21 @@
+# K1123: A lagging client's `USING TIMESTAMP` loses to its own acknowledged write
+
+- **State:** fixed
+- **Found by:** a tester (a model), from reading the code
+- **Test:** `tests/regression/write_order/test_connection_order.py::test_explicit_timestamp_after_acknowledgement_wins_with_lagging_clock`
+
+## Symptom
+
+Between near regions, a client whose clock is 20 ms behind inserts a row, and then deletes it `USING TIMESTAMP` with its present time. The row stays, unlike on Cassandra.
+
+## Cause
+
+A version is the timestamp plus the lead. The acknowledgement waited until the cluster time had passed it, but the client's clock had not.
+
+## Fix
+
+The acknowledgement also waits for the lead from the request's arrival, when the client's clock was at least at the timestamp.
+
+## Cost
+
+None where a write's round trip exceeds the lead, as on the reference WAN. Elsewhere a write waits longer by up to its age at the arrival, and by at most the lead.
