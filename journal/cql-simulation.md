@@ -51,13 +51,16 @@ The seeds for K339 and K262 pass with the fixes. Two of the four were missed at 
 
 Its first runs also showed the TTL of a late attempt (K386) and the reordering by clock calibration, before their fixes were merged.
 
+Retried list edits, changes of the default TTL and conditions on two columns were added later. With each fix disabled as in `planted_bugs.py`, the first
+failing seeds were 52 for F5, 79 for F7, 81 for F8, 103 for F13 and 39 for F76. F6 needs lists with explicit timestamps, which only scripted tests cover.
+
 ## Wrong guesses about the promises
 
 Each of these rules reported histories that are right, and was replaced.
 
 | First rule | Counterexample | Rule now |
 | --- | --- | --- |
-| A refuted condition has a position in the order | It saw the later of two concurrent appends only | It is a `QUORUM` read that respects its connection's order. So is an index error. |
+| A refuted condition has a position in the order | It saw the later of two concurrent appends only | It is a `QUORUM` read that respects its connection's order, and sees the writes below one that preceded it. An index error need not see those. |
 | A connection's order is the order of writes | A plain write waits behind a conditional one, keeps its timestamp, and loses to a write that the condition saw | If they write different columns, the condition must only not see it |
 | Timestamps order all writes to one list | An update by index and an append commute | They order the writes that do not commute |
 | A conditional write precedes each write that started over 50 ms later | That write had been overwritten already | It must not undo such a write |

@@ -17,6 +17,12 @@ The read settled only decisions that an acceptor held, not operations on their w
 The read's decision stores its start, and no later decision applies a write that started earlier. A read waits for the earlier
 writes that its proposer already holds. Starts are versions, so a client timeout below δ is not covered.
 
+## Remainder
+
+A write that is held or delayed with a timestamp above the read's is not settled: `DelayedStatementTest.SerialReadSettlesWriteWhoseTimestampIsAhead` is an
+expected failure. If the delay precedes the node, the write has the bytes and the arrival of a call that started after the read, which must succeed. A held write could
+be dated by its arrival, but every `SERIAL` read would then abort the conditional writes of a client whose clock is ahead. That was not built.
+
 ## Cost
 
 Each page of a `SERIAL` read first waits 0.3 s, since it would otherwise abort healthy writes in other regions. A slower write

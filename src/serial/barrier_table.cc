@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "batch/intent.h"
+#include "model/logical_counter.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
 
@@ -133,11 +134,14 @@ bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, c
   const auto entries = find_entries(entries_, shard_id, partition, version.clock_micros);
   if (entries.first == entries.last) return true;
 
-  // If the write is a list edit, it has a barrier of its own.
+  // If the write is a list edit, it has a barrier of its own. A repetition changes only the high bits of its counter.
   const Entry* own_entry = nullptr;
   for (const auto& [key, entry] :
        find_entries(entries_, shard_id, partition, version.clock_micros, version.clock_micros)) {
-    if (entry.is_list_edit && entry.version.writer_id == version.writer_id) own_entry = &entry;
+    if (entry.is_list_edit && entry.version.writer_id == version.writer_id &&
+        entry.version.logical_counter % kTimelyRank == version.logical_counter % kTimelyRank) {
+      own_entry = &entry;
+    }
   }
   const auto commutes_with = [own_entry](const Entry& edit) {
     return own_entry != nullptr &&

@@ -1,7 +1,11 @@
 #include "serial/decision_builder.h"
 
+#include <algorithm>
+#include <set>
+
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
+#include "model/read_result.h"
 #include "serial/operation_order.h"
 #include "serial/result_overlay.h"
 
@@ -20,7 +24,27 @@ OperationResult make_result(OperationResult::Code code, const Version& version, 
   return result;
 }
 
+// Returns the versions below `end_micros` of the cells in the read result `rows`.
+std::set<Version> list_lower_versions(std::string_view rows, ClockMicros end_micros) {
+  std::set<Version> versions;
+  ReadResultReader reader(rows);
+  for (ResultRow row; reader.read_row(row);) {
+    for (const std::string_view record : {row.static_cells, row.cells}) {
+      RecordReader cells(record);
+      for (Cell cell; cells.read_cell(cell);) {
+        if (cell.version.clock_micros < end_micros) versions.insert(cell.version);
+      }
+    }
+  }
+  return versions;
+}
+
 }  // namespace
+
+bool DecisionBuilder::has_missed_write(const Operation& operation, std::string_view earlier_rows) const {
+  return !std::ranges::includes(list_lower_versions(earlier_rows, operation.min_micros()),
+                                list_lower_versions(views_.at(operation.read_request()).rows, operation.min_micros()));
+}
 
 void DecisionBuilder::add_rows(const Operation& operation, ReadRequest request, std::string rows) {
   views_[operation.read_request()] = {std::move(request), std::move(rows)};

@@ -26,6 +26,9 @@ class DecisionBuilder {
     return views_.at(operation.read_request()).rows == rows;
   }
 
+  // Whether the operation's rows have a cell below its start that `earlier_rows` lack. Requires has_rows.
+  [[nodiscard]] bool has_missed_write(const Operation& operation, std::string_view earlier_rows) const;
+
   // `rows` is the stored result of `request`, which is the operation's read request at the ballot's time.
   void add_rows(const Operation& operation, ReadRequest request, std::string rows);
 

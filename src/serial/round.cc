@@ -565,8 +565,10 @@ class Round : public std::enable_shared_from_this<Round> {
     result = builder_->run_operation(pending.operation, may_apply);
     pending.is_proposed |= result && result->code() == OperationResult::APPLIED;
     if (result || evaluation.order != OrderCheck::kSuperseded) return;
-    if (pending.arrival_rows && !pending.arrival_rows->rows.empty() && !has_applied_predecessor(pending.operation))
+    if (pending.arrival_rows && !pending.arrival_rows->rows.empty() && !has_applied_predecessor(pending.operation) &&
+        !builder_->has_missed_write(pending.operation, pending.arrival_rows->rows)) {
       result = builder_->refute_operation(pending.operation, pending.arrival_rows->rows);
+    }
     if (result) return;
     builder_->record_refusal(pending.operation);
     OperationResult& refusal = pending.result.emplace();

@@ -191,6 +191,7 @@ class WriteExecution final : public Execution {
           continue;
         }
       }
+      is_single_partition_ = get_partitions().size() <= 1;
       TIDEMARK_CO_RETURN_IF_ERROR(check_evaluation());
       mutation_bytes_ = estimate_held_bytes(evaluation_->mutations);
       const ListAccesses accesses = list_accesses();
@@ -510,7 +511,6 @@ class WriteExecution final : public Execution {
       hashes.push_back(hash_table_partition(partition.store_name, partition.key));
     if (!work_.try_order_write(assigned_.version, hashes))
       return make_timeout_error(std::string(kInvertedWriteMessage));
-    is_single_partition_ = partitions.size() <= 1;
     has_intents_ = needs_intents();
     if (!is_single_partition_) work_.charge_cost(static_cast<int64_t>(partitions.size()));
     if (!partitions.empty() && !evaluation_->has_discarded_write)
@@ -666,7 +666,7 @@ class WriteExecution final : public Execution {
   // Of the current attempt.
   std::unique_ptr<Evaluation> evaluation_;
   size_t mutation_bytes_ = 0;
-  bool is_single_partition_ = false;
+  bool is_single_partition_ = true;
   bool has_intents_ = false;
   CallbackGroup operations_;
   std::optional<WriteResult> result_;

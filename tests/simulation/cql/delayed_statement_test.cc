@@ -2,6 +2,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "simulation/cql/scripted_calls.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::simulation::application {
 namespace {
@@ -41,7 +42,7 @@ class DelayedStatementTest : public ScriptedCalls {
 
   const Call& run_attempt(int node_index, const Request& request) {
     const Call& call = start_call(node_index, request);
-    simulator_.run_until([&call] { return call.end_time != kNever; }, 15s);
+    while (call.end_time == kNever) simulator_.run_for(1ms);
     return call;
   }
 
@@ -77,6 +78,27 @@ class DelayedStatementTest : public ScriptedCalls {
     execute_statement("UPDATE {table} SET l = l + [1, 2] WHERE {row}");
     simulator_.run_for(2s);
     execute_statement("UPDATE {table} SET l = l + [3, 4, 5] WHERE {row}");
+  }
+
+  // A slow batch with `assignments` precedes an acknowledged write of `a`. The returned call starts after that, waits
+  // for another round of its partition, and is overtaken by a write of its list.
+  const Call& run_overtaken_condition(const std::string& assignments, const std::string& condition) {
+    execute_statement("INSERT INTO {table} (k, c, a, b) VALUES ({key}, 0, 0, 0)");
+    const Call& batch = start_call(kEurope, make_logged_batch("UPDATE {table} SET " + assignments + " WHERE {row}"));
+    simulator_.run_for(5ms);
+    execute_statement("UPDATE {table} SET a = 2 WHERE {row}");
+    start_call(kEast, make_request("DELETE FROM {table} WHERE k = {key} AND c = 1 IF EXISTS"));
+    simulator_.run_for(5ms);
+    const Call& call = start_call(kEast, make_request("UPDATE {table} SET l = [1] WHERE {row} IF " + condition));
+    simulator_.run_for(60ms);
+    execute_statement("UPDATE {table} SET l = [2] WHERE {row}", kWest);
+    wait_for_calls();
+    EXPECT_EQ(batch.get_outcome(), Outcome::kSuccess);
+    return call;
+  }
+
+  static bool is_refuted(const Call& call) {
+    return call.find_result() != nullptr && call.find_result()->is_refutation();
   }
 
   void pause_node(int node_index, Duration duration) {
@@ -276,9 +298,63 @@ TEST_F(DelayedStatementTest, RefutationOfOvertakenWriteSeesLowerWrite) {
   const Request write = make_request("UPDATE {table} SET a = 1 WHERE {row} IF b = 1");
   simulator_.run_for(100ms);
   execute_statement("UPDATE {table} SET a = 2 WHERE {row}");
-  const Response* result = run_attempt(kEast, write).find_result();
-  ASSERT_TRUE(result != nullptr && result->is_refutation());
+  ASSERT_TRUE(is_refuted(run_attempt(kEast, write)));
   EXPECT_EQ(run_attempt(kWest, lower).get_outcome(), Outcome::kRefused);
+}
+
+// K1141
+TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutLowerValue) {
+  EXPECT_FALSE(is_refuted(run_overtaken_condition("a = 1, b = 1", "a = 2 AND b = 1")));
+}
+
+TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutLowerDeletion) {
+  test::expect_open_bug("K1141", !is_refuted(run_overtaken_condition("a = 1, b = null", "a = 2 AND b = null")));
+}
+
+// K1142
+TEST_F(DelayedStatementTest, AppendWithTimestampOfRemovalDoesNotUndoLaterRemoval) {
+  execute_statement("UPDATE {table} SET l = [1, 3] WHERE {row}");
+  const Request append = make_request("UPDATE {table} SET l = l + [2] WHERE {row}");
+  execute_statement("UPDATE {table} SET l = l - [1] WHERE {row}");
+  execute_statement("UPDATE {table} SET l = l - [2] WHERE {row}");
+  EXPECT_EQ(run_attempt(kEast, append).get_outcome(), Outcome::kRefused);
+  EXPECT_THAT(read_column("l"), ElementsAre(3));
+}
+
+// K1143
+TEST_F(DelayedStatementTest, RefusedListEditHasWriteTypeSimple) {
+  execute_statement("UPDATE {table} SET l = [1, 2] WHERE {row}");
+  const Request update = make_request("UPDATE {table} SET l[0] = 9 WHERE {row}");
+  simulator_.run_for(100ms);
+  execute_statement("UPDATE {table} SET l = l - [1] WHERE {row}");
+  EXPECT_THAT(run_attempt(kEast, update).describe_call(), HasSubstr("WriteTimeout SIMPLE"));
+}
+
+TEST_F(DelayedStatementTest, RefutationShowsConcurrentWritesInOrder) {
+  execute_statement("INSERT INTO {table} (k, c, a, b) VALUES ({key}, 0, 0, 0)");
+  const Call& call = start_call(kWest, make_request("DELETE FROM {table} WHERE {row} IF a = 5 AND b = 5"));
+  simulator_.run_for(5ms);
+  start_call(kEurope, make_logged_batch("UPDATE {table} SET a = 1, b = 1 WHERE {row}"));
+  simulator_.run_for(5ms);
+  execute_statement("UPDATE {table} SET a = 2 WHERE {row}", kEast);
+  wait_for_calls();
+  ASSERT_TRUE(is_refuted(call));
+  ASSERT_THAT(read_column("b"), ElementsAre(1));
+  const ResultRow& row = call.find_result()->rows.front();
+  test::expect_open_bug("L15", row.at("a") != Value{2} || row.at("b") == Value{1});
+}
+
+TEST_F(DelayedStatementTest, SerialReadSettlesWriteWhoseTimestampIsAhead) {
+  Request insert = make_request("INSERT INTO {table} (k, c, a) VALUES ({key}, 0, 1) IF NOT EXISTS");
+  insert.timestamp_micros = insert.timestamp_micros.value_or(0) + 900'000;
+  start_call(kEast, insert);
+  simulator_.run_for(100ms);  // The client's timeout.
+  Request read = make_request("SELECT a FROM {table} WHERE {row}");
+  read.consistency = Consistency::kSerial;
+  const Response* result = run_attempt(kWest, read).find_result();
+  ASSERT_NE(result, nullptr);
+  wait_for_calls();
+  test::expect_open_bug("K58", result->rows.empty() == read_column("a").empty());
 }
 
 // F67
