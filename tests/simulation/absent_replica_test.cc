@@ -103,6 +103,7 @@ TEST_F(AbsentReplicaTest, StrongReadSucceedsAfterSecondCrashOfOrigin) {
   simulator_.run_for(100ms);
   cluster_.network.unblock_all();
   set_isolated(3, true);
+  simulator_.run_for(1s);  // The origin does not wait for a peer whose link is down.
 
   // The origin fences its stream at node 2, and crashes before it has replicated its jump.
   get_node(1).start_node();
@@ -321,6 +322,17 @@ TEST_F(DamagedPeersTest, EvictedCopyIsKeptAndSuppliesRowsThatBothPeersHaveLost) 
   check_repair(cluster_);
   check_digests(cluster_);
   EXPECT_EQ(read_value(3, "cold-key", ReadLevel::kStrong).value, "value");
+}
+
+// K1168. No repair runs, and node 1 is the nearer source.
+TEST_F(AbsentReplicaTest, RebuildTurnsToIntactSource) {
+  delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(40s);
+  get_node(1).get_boot()->store->lose_block(kShardId, 1, [](const auto&) { return true; });
+  ASSERT_NE(get_damaged_ranges(get_node(1)), nullptr);
+  get_node(3).start_node();
+  EXPECT_TRUE(simulator_.run_until([this] { return cluster_.is_fully_replicated(); }, 30s));
 }
 
 // The parameter is the milliseconds from the start of a conditional write on node 3 to the isolation of that node.

@@ -112,7 +112,10 @@ TEST_F(BacklogTest, OutlastsTheLogOnASmallDisk) {
 class SmallLogCapTest : public BacklogTest {
  protected:
   SmallLogCapTest()
-      : BacklogTest({.log_cap_bytes = 1500 << 10, .log_read_bytes = 16 << 10, .entry_reply_bytes = 2 << 10}) {}
+      : BacklogTest({.log_cap_bytes = 1500 << 10,
+                     .min_eviction_delay = 1h,
+                     .log_read_bytes = 16 << 10,
+                     .entry_reply_bytes = 2 << 10}) {}
 };
 
 TEST_F(SmallLogCapTest, PaddingDoesNotCountTowardsTheCap) {

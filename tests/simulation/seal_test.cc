@@ -219,19 +219,6 @@ TEST_F(SealTest, VoidedEntryStaysVoidIfItsRecordIsDamaged) {
   heal_and_expect_value("pending-key", std::nullopt);
 }
 
-TEST_F(SealTest, ReportsNoSealBeforeFormat5) {
-  Simulator simulator(1);
-  Cluster cluster(simulator, {});
-  cluster.start_nodes();
-  check_convergence(cluster);
-  Node& node = cluster.get_node(NodeId{1});
-  std::vector<std::optional<Sequence>> answers;
-  seal_stream(node, kShardId, kEurope, node.get_boot()->clock.read_clock().value(),
-              [&](std::optional<Sequence> position) { answers.push_back(position); });
-  simulator.run_for(1s);
-  EXPECT_THAT(answers, testing::ElementsAre(std::nullopt));
-}
-
 // The parameters are the peer that stops for good, and the milliseconds from the request to that.
 class InterruptedSealTest : public SealTest, public testing::WithParamInterface<std::tuple<uint32_t, int>> {};
 

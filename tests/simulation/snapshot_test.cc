@@ -19,6 +19,7 @@ class SnapshotTest : public ScriptedCluster {
  protected:
   SnapshotTest()
       : ScriptedCluster({.replication = {.log_cap_bytes = 16 << 10,
+                                         .min_eviction_delay = 1h,
                                          .log_read_bytes = kValueBytes,
                                          .snapshot_chunk_bytes = kValueBytes,
                                          .max_staged_bytes = 64 * kValueBytes},

@@ -327,7 +327,9 @@ void Join::choose_rebuild_source(const std::array<RegionIndex, 2>& regions) {
           return replica != nullptr && replica->snapshot_demand.is_requested(region) &&
                  replica->peers.get_holder(region).node_id == source_id;
         });
-    const std::pair cost((copy_count + 1) * (context_.get_link_status(source_id).round_trip + kSourceDelay), region);
+    const Duration delay = (copy_count + 1) * (context_.get_link_status(source_id).round_trip + kSourceDelay);
+    // A source with a damaged range sends no reply.
+    const std::pair cost(state_.snapshot_demand.has_failed(region) ? Duration::max() : delay, region);
     if (!best || cost < *best) best = cost;
   }
   if (best) state_.snapshot_demand.request_snapshot(best->second, SnapshotScope::kAllRecords);
