@@ -46,6 +46,14 @@ std::optional<ReplicaPhase> Verifier::find_next_phase() const {
   const bool has_peer = has_peer_reported_ || state_.peers[first].is_verified || state_.peers[second].is_verified;
   if (!has_peer && !state_.is_only_copy()) return std::nullopt;
   const bool has_evidence = cause_ == Cause::kRestart && state_.context.disk_evidence.is_current(state_.shard_id);
+  // The first peer to report may be another copy without which `tidemark recover` has continued.
+  const auto is_status_due = [this](RegionIndex region) {
+    const Holder& holder = state_.peers.get_holder(region);
+    return state_.peers[region].boot_id == 0 && progress_[region].joining_replica_id == 0 && !holder.is_vacant() &&
+           state_.context.scheduler.get_time() < start_time_ + state_.get_status_timeout() &&
+           state_.context.is_reachable(holder.node_id);
+  };
+  if (has_evidence && (is_status_due(first) || is_status_due(second))) return std::nullopt;
   if (has_evidence || cause_ == Cause::kJoin) return is_holder ? ReplicaPhase::kActive : ReplicaPhase::kSuperseded;
   const bool is_confirmed = cause_ == Cause::kRecovery || (has_confirmed(first) && has_confirmed(second));
   if (is_holder && is_confirmed) return ReplicaPhase::kResynchronizing;

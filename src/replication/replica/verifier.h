@@ -9,7 +9,7 @@
 namespace tidemark::replication {
 
 // Decides when a complete copy may vote (P7). It needs one of:
-// - DiskEvidence, an intact log, and a status of one peer.
+// - DiskEvidence, an intact log, and a status of one peer. The other has one status timeout, unless its link is down.
 // - A status of both peers, neither of which knows a later state of the disk. Peers do not see every vote, so the
 //   replica then resynchronizes: it merges their Paxos state and receives the entries that only one of them holds.
 // - The operator's decision. The replica resynchronizes with the other copies that `tidemark recover` kept.

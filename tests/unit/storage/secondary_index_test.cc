@@ -8,6 +8,7 @@
 #include "model/read_result.h"
 #include "row_store_fixture.h"
 #include "support/memory_store.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::storage {
 namespace {
@@ -140,6 +141,22 @@ TEST_F(SecondaryIndexTest, StaleEntriesAndDroppedIndexesAreRemoved) {
   loop_.run_until([&] { return memory_store_->get_record_count() == record_count; });
   define_indexes({});
   EXPECT_EQ(memory_store_->get_record_count(), record_count - 2);  // The entry and the marker.
+}
+
+TEST_F(SecondaryIndexTest, DigestShowsMissingEntry) {
+  define_indexes({kValueId});
+  wait_until_built(kValueId);
+  apply_mutation(make_write("p", "a"));
+  const ShardIndex index{kTestShard, kTestStore.table_id, make_lookup(kValueId, 'a').index_id};
+  memory_store_->get_damage_repair().begin_replacement(kTestShard, index.get_entry_range());
+  ASSERT_TRUE(memory_store_->get_damage_repair().remove_replaced_records(kTestShard, index.get_entry_range()));
+  ASSERT_THAT(look_up(*memory_store_, 'a'), IsEmpty());
+  const auto compute_digest = [this](StoreHandle& store) {
+    return wait_for_result<absl::StatusOr<DigestResult>>(
+               [&](auto on_done) { store.compute_digest(kTestShard, {}, on_done); })
+        .value();
+  };
+  test::expect_open_bug("K1167", compute_digest(*store_) != compute_digest(*memory_store_));
 }
 
 TEST_F(SecondaryIndexTest, StagedRowsGetTheirEntries) {
