@@ -13,8 +13,6 @@ namespace {
 
 // Of a larger type, only the added field is copied, because every shard keeps a copy.
 constexpr size_t kMaxWholeTypeBytes = 256;
-// Release 0.5 restores only whole types, and writes no larger copy itself.
-constexpr size_t kMaxFormat4WholeTypeBytes = size_t{16} << 10;
 constexpr AttributeId kCopyAttribute = 1;
 
 bool is_equal_field(const TypeField& left, const TypeField& right) {
@@ -73,13 +71,12 @@ bool extend_type(const UserType& copied_type, KeyspaceDescriptor& keyspace) {
 
 }  // namespace
 
-std::string make_type_copy(const KeyspaceDescriptor& keyspace, const std::string& type_name, bool is_format5_active) {
+std::string make_type_copy(const KeyspaceDescriptor& keyspace, const std::string& type_name) {
   DefinitionCopy copy;
   copy.set_object_id(keyspace.keyspace_id());
   copy.set_subject(type_name);
   add_types(copy, keyspace, {type_name});
-  if (copy.ByteSizeLong() <= (is_format5_active ? kMaxWholeTypeBytes : kMaxFormat4WholeTypeBytes))
-    return copy.SerializeAsString();
+  if (copy.ByteSizeLong() <= kMaxWholeTypeBytes) return copy.SerializeAsString();
   return make_field_copy(keyspace, *std::ranges::find(copy.user_types(), type_name, &UserType::name));
 }
 

@@ -14,7 +14,7 @@ namespace tidemark::catalog {
 inline constexpr uint64_t kDefinitionCopyId = 255;
 
 // These return a serialized DefinitionCopy without a revision, or an empty string if none is needed.
-std::string make_type_copy(const KeyspaceDescriptor& keyspace, const std::string& type_name, bool is_format5_active);
+std::string make_type_copy(const KeyspaceDescriptor& keyspace, const std::string& type_name);
 std::string make_attribute_copy(const KeyspaceDescriptor& keyspace, const TableDescriptor& table, int first_index,
                                 int end_index);
 

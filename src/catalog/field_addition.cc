@@ -85,8 +85,7 @@ Edit apply_verdict(const Environment& environment, const PendingField& pending, 
   if (is_field_added(keyspace, pending)) {
     edit.enforcement = {keyspace.keyspace_id()};
     if (is_copied) return edit;
-    edit.enforcement.definition_copy =
-        make_type_copy(keyspace, pending.type_name(), environment.format_gate.is_active(format::kFormat5));
+    edit.enforcement.definition_copy = make_type_copy(keyspace, pending.type_name());
   }
   return edit;
 }
@@ -98,8 +97,7 @@ void copy_pending_field(const Environment& environment, const KeyspaceDescriptor
   const PendingField& pending = keyspace.pending_field();
   if (pending.addition_id() == 0 || !validate_against_types(environment, keyspace).ok())
     return on_done(absl::OkStatus());
-  const std::string copy = make_type_copy(apply_pending_field(keyspace), pending.type_name(),
-                                          environment.format_gate.is_active(format::kFormat5));
+  const std::string copy = make_type_copy(apply_pending_field(keyspace), pending.type_name());
   write_to_all_shards(environment, make_copy_mutation(copy, revision + 1), std::move(on_done));
 }
 

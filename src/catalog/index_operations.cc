@@ -154,14 +154,8 @@ void finish_index_change(Context& context, const TableDescriptor& table, uint64_
                       });
 }
 
-absl::Status check_indexes_available(const Environment& environment) {
-  if (environment.format_gate.is_active(format::kFormat5)) return absl::OkStatus();
-  return absl::FailedPreconditionError("A secondary index needs format 5; run 'tidemark upgrade finalize' first");
-}
-
 void create_index(Context& context, const TableReference& reference, uint64_t table_id, IndexDescriptor index,
                   Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
-  if (absl::Status status = check_indexes_available(context.environment); !status.ok()) return on_done(status);
   const Ordering ordering = make_ordering(statement, ChangeKind::kAddition, index.name());
   run_creation(
       context,

@@ -5,9 +5,6 @@
 // The index statements of Catalog, which states their contracts.
 namespace tidemark::catalog {
 
-// Returns FailedPrecondition before format 5.
-absl::Status check_indexes_available(const Environment& environment);
-
 void create_index(Context& context, const TableReference& reference, uint64_t table_id, IndexDescriptor index,
                   Conditional conditional, const StatementPointer& statement, ChangeCallback on_done);
 void begin_index_drop(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,

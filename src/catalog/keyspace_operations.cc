@@ -22,12 +22,6 @@ Edit make_keyspace_edit(EventMessage::Change change, const KeyspaceDescriptor& k
   return make_event_edit(change, EventMessage::TARGET_KEYSPACE, keyspace.keyspace_id());
 }
 
-absl::Status check_history_format(const Context& context, const KeyspaceOptions& options) {
-  if (options.history_retention_seconds() == 0 || context.environment.format_gate.is_active(format::kFormat5))
-    return absl::OkStatus();
-  return absl::InvalidArgumentError("history_retention_seconds needs format 5; run 'tidemark upgrade finalize' first");
-}
-
 // Tells an archiver up to which time the history is complete.
 void record_history_change(const Environment& environment, KeyspaceOptions& options) {
   constexpr int kMaxChangeCount = 8;
@@ -102,7 +96,6 @@ void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCall
         if (is_visible(current))
           return skip_or_fail(creation.conditional, make_already_exists_error(key), kCreationRecordingInterval);
         if (current.state() != OBJECT_STATE_ABSENT || creation.needs_reservation(current)) return Edit{};
-        TIDEMARK_RETURN_IF_ERROR(check_history_format(context, creation.definition->options()));
         current = *creation.definition;
         // The history lacks the rows that a restore writes.
         if (get_restore_mark(current.options()).phase != RestorePhase::kNone)
@@ -251,7 +244,6 @@ void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t
     KeyspaceOptions& options = *keyspace.mutable_options();
     const uint32_t previous_seconds = options.history_retention_seconds();
     TIDEMARK_RETURN_IF_ERROR(editor(options));
-    TIDEMARK_RETURN_IF_ERROR(check_history_format(context, options));
     if (options.history_retention_seconds() != previous_seconds) record_history_change(context.environment, options);
     Edit edit = make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);
     // A write that was planned earlier may lack its tag.

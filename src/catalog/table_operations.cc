@@ -146,7 +146,6 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   table.clear_default_ttl_change_micros();
   TIDEMARK_RETURN_IF_ERROR(append_attributes(table, definition.attributes(), keyspace, Conditional::kNo));
   const bool is_restored = definition.table_id() != 0;
-  const bool has_format_5 = context.environment.format_gate.is_active(format::kFormat5);
   if (is_restored) {
     copy_value_encodings(definition, table);
     // A backup has neither tombstones nor write times.
@@ -154,27 +153,9 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   } else {
     TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, 0));
     table.set_unmaps_addresses(true);
-    table.set_has_cassandra_conversions(has_format_5);
+    table.set_has_cassandra_conversions(true);
   }
   TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_table(table)));
-  if (is_counter_table(table) && !has_format_5)
-    return absl::FailedPreconditionError("counter columns need format 5; run 'tidemark upgrade finalize' first");
-  if (table.options().keeps_tombstones() && !has_format_5) {
-    return absl::FailedPreconditionError(
-        "tombstone_gc = {'mode': 'disabled'} needs format 5; run 'tidemark upgrade finalize' first");
-  }
-  if (table.has_cassandra_conversions() && !has_format_5) {
-    return absl::FailedPreconditionError(
-        fmt::format("table {} was created in format 5; run 'tidemark upgrade finalize' first", table.name()));
-  }
-  // Release 0.5 omits such a table from DESCRIBE TABLE, and from the reads with which drivers refresh it.
-  constexpr size_t kMaxFormat4NameBytes = 48;
-  if (table.name().size() > kMaxFormat4NameBytes && !has_format_5) {
-    return absl::FailedPreconditionError(
-        fmt::format("A table name of more than {} characters needs format 5; run 'tidemark upgrade finalize' first",
-                    kMaxFormat4NameBytes));
-  }
-  if (!table.indexes().empty()) TIDEMARK_RETURN_IF_ERROR(check_indexes_available(context.environment));
   table.set_has_unpublished_indexes(!table.indexes().empty());
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());

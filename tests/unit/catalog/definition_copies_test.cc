@@ -23,7 +23,7 @@ class DefinitionCopiesTest : public testing::Test {
     field.set_name(name);
     field.set_cql_type(cql_type);
     DefinitionCopy copy;
-    EXPECT_TRUE(copy.ParseFromString(make_type_copy(keyspace, "address", /*is_format5_active=*/true)));
+    EXPECT_TRUE(copy.ParseFromString(make_type_copy(keyspace, "address")));
     return copy;
   }
 

@@ -90,7 +90,7 @@ ExportedCatalog make_frozen_copy(std::set<uint32_t> attribute_ids = {2}) {
 // The same, after an ALTER TYPE of `revision` has given the type `field_names`.
 ExportedCatalog make_altered_copy(const std::vector<std::string>& field_names, uint64_t revision) {
   catalog::DefinitionCopy definition;
-  EXPECT_TRUE(definition.ParseFromString(make_type_copy(make_keyspace(kKeyspaceId, field_names), "address", true)));
+  EXPECT_TRUE(definition.ParseFromString(make_type_copy(make_keyspace(kKeyspaceId, field_names), "address")));
   definition.set_revision(revision);
   ExportedCatalog copy = make_frozen_copy();
   server::CopyCatalog::Definition& row = *copy.catalog.add_definitions();
