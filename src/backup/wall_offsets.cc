@@ -34,10 +34,11 @@ WallOffsets list_wall_offsets(const cluster::ClusterRecord& record) {
     const cluster::TimestampEpoch& epoch = schedule.epochs(index);
     WallOffset& offset = *offsets.Add();
     offset.set_start_micros(epoch.first_timestamp_micros());
-    offset.set_offset_micros(epoch.wall_offset_micros());
+    // A version is a whole lead after its write's start, and can equal its acknowledgement. Half a lead tolerates
+    // the drift that an epoch does not follow, in both directions.
+    offset.set_offset_micros(epoch.wall_offset_micros() + epoch.lead_micros() / 2);
     if (index == 0) continue;
-    mark_ambiguous_times(schedule.epochs(index - 1).wall_offset_micros(), epoch.previous_end_micros(),
-                         kMaxEpochDelayMicros, offset);
+    mark_ambiguous_times(offsets[index - 1].offset_micros(), epoch.previous_end_micros(), kMaxEpochDelayMicros, offset);
   }
   return offsets;
 }

@@ -586,6 +586,17 @@ TEST_P(WallClockStepTest, TimesAreWallTimesAndAmbiguousOnesAreRefused) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, WallClockStepTest, testing::Values(-100, 8, 100));
 
+// K1181. The cluster time is 5 ms ahead of the epoch's offset, and acknowledges a write as it passes its version.
+TEST_F(ArchiverTest, TimeSeparatesAcknowledgedFromLaterWritesDespiteDrift) {
+  constexpr ClockMicros kLeadMicros = 30'000;
+  cluster_.record.mutable_timestamp_schedule()->mutable_epochs(0)->set_lead_micros(kLeadMicros);
+  const ClockMicros wall_micros = write_row("acknowledged") - 5'000;
+  cluster_.now_micros = wall_micros + kLeadMicros;
+  write_row("later");
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(wall_micros).value(), Keys({"acknowledged"}));
+}
+
 // K951.
 TEST_F(ArchiverTest, TimesOfForgottenEpochsAreRefused) {
   constexpr int64_t kStepMicros = 5 * kSecond;
