@@ -2,7 +2,8 @@
 
 - **State:** fixed
 - **Found by:** reading the code
-- **Test:** `ArchiverTest.KeyspaceThatLivesBetweenTwoRoundsIsArchived`, `ArchiverTest.AcceptedLossIsAGap`
+- **Test:** `ArchiverTest.KeyspaceThatLivesBetweenTwoRoundsIsArchived`, `ArchiverTest.AcceptedLossIsAGap`,
+  `tests/regression/damage/test_loss_acceptance.py::test_lost_history_is_a_gap_of_the_archive`
 
 ## Symptom
 
@@ -16,8 +17,9 @@ The archiver ignored the entries of keyspaces that it had never listed. An accep
 
 The notice of an unknown keyspace's drop starts a series at its creation. The label records how far the history has been searched, so this works without any other series.
 
-Before a node accepts the loss of a range of the history, it writes a row that the archiver reads after each shard's entries, and a new version ends every series with a gap. An
-ordinary entry would be too late: the round that waited for the damaged range ends below its version.
+Before a node accepts the loss of a range of the history, it writes a row that the archiver reads after all entries, and a new version ends every series with a gap. An
+ordinary entry would be too late: the round that waited for the damaged range ends below its version. The first attempt wrote the row to the damaged shard, and passed its unit test. On a
+real cluster, the bad block also held the shard's fences, so it took no write. The row is now in one of three fixed shards.
 
 ## What remains
 

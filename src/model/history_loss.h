@@ -1,6 +1,8 @@
 // `tidemark repair --accept-loss` can remove entries from a shard's history. It first writes one row, which an archiver
-// reads after the entries, and whose version tells it that its series has a gap (docs/formats/archive.md).
+// reads after all entries, and whose version tells it that its series has a gap (docs/formats/archive.md).
 #pragma once
+
+#include <array>
 
 #include "model/history.h"
 #include "model/mutation.h"
@@ -8,6 +10,8 @@
 namespace tidemark {
 
 inline constexpr std::string_view kHistoryLossPartitionKey = "loss";
+// The row is in any of these, because the damaged shard may refuse writes.
+inline constexpr std::array kHistoryLossShards{ShardId{0}, ShardId{85}, ShardId{170}};
 
 // Returns a stamped mutation.
 inline std::string make_history_loss_mutation(ClockMicros now_micros) {

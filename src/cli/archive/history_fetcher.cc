@@ -17,16 +17,19 @@ namespace {
 constexpr size_t kBufferedBytes = size_t{1} << 30;
 constexpr size_t kMaxSegmentBytes = size_t{16} << 20;
 
-// Selects the versions above `start_micros` and up to `end_micros`, and then the shard's last accepted loss.
+// Selects the versions above `start_micros` and up to `end_micros`.
 RecordScan make_history_scan(ShardId shard_id, ClockMicros start_micros, ClockMicros end_micros) {
   std::string prefix;
   storage::append_partition_prefix(prefix, shard_id, kHistoryStore, kHistoryPartitionKey);
-  std::string loss_prefix;
-  storage::append_partition_prefix(loss_prefix, shard_id, kHistoryStore, kHistoryLossPartitionKey);
   return {shard_id,
-          {storage::get_row_range(prefix, make_history_bound(start_micros + 1), make_history_bound(end_micros + 1)),
-           storage::get_row_range(loss_prefix, "", std::string(1, '\0'))},
+          {storage::get_row_range(prefix, make_history_bound(start_micros + 1), make_history_bound(end_micros + 1))},
           end_micros};
+}
+
+RecordScan make_loss_scan(ShardId shard_id, ClockMicros min_closed_micros) {
+  std::string prefix;
+  storage::append_partition_prefix(prefix, shard_id, kHistoryStore, kHistoryLossPartitionKey);
+  return {shard_id, {storage::get_row_range(prefix, "", std::string(1, '\0'))}, min_closed_micros};
 }
 
 class HistoryFetcher {
@@ -52,6 +55,8 @@ class HistoryFetcher {
     TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Fetching history", kShardCount, thread_count, [this](size_t index) {
       return fetch_shard(static_cast<ShardId>(index));
     }));
+    for (const ShardId shard_id : kHistoryLossShards)
+      TIDEMARK_RETURN_IF_ERROR(add_records(shard_id, make_loss_scan(shard_id, end_micros_)).status());
     TIDEMARK_ASSIGN_OR_RETURN(result_.clock_micros, source_.read_clock());
     std::vector<uint64_t> keyspace_ids;
     for (const auto& [keyspace_id, target] : targets_) keyspace_ids.push_back(keyspace_id);
@@ -70,9 +75,10 @@ class HistoryFetcher {
     std::unique_ptr<ObjectWriter> writer;
   };
 
-  absl::Status fetch_shard(ShardId shard_id) {
+  // Returns the shard's recovery number.
+  absl::StatusOr<uint64_t> add_records(ShardId shard_id, RecordScan scan) {
     uint64_t recovery_number = 0;
-    for (RecordScan scan = make_history_scan(shard_id, start_micros_, end_micros_); !scan.is_finished();) {
+    while (!scan.is_finished()) {
       TIDEMARK_ASSIGN_OR_RETURN(const backup::ArchiveReadReply reply, scan.read_chunks(source_));
       recovery_number = std::max(recovery_number, reply.recovery_number());
       for (const std::string& chunk : reply.chunks()) {
@@ -80,6 +86,12 @@ class HistoryFetcher {
         for (const storage::ChunkRecord& record : records) TIDEMARK_RETURN_IF_ERROR(add_record(shard_id, record));
       }
     }
+    return recovery_number;
+  }
+
+  absl::Status fetch_shard(ShardId shard_id) {
+    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t recovery_number,
+                              add_records(shard_id, make_history_scan(shard_id, start_micros_, end_micros_)));
     const MutexLock lock(mutex_);
     result_.recovery_sum += recovery_number;
     return absl::OkStatus();

@@ -2,10 +2,12 @@
 
 import json
 import time
+from pathlib import Path
 
 import pytest
 
-from support.backups import start_admin_command
+from support.archives import create_keyspace
+from support.backups import run_transfer, start_admin_command
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
 from support.file_damage import (
@@ -108,3 +110,24 @@ def test_acceptance_keeps_block_that_has_just_become_readable_on_peer(cluster: L
     keys, disks = lose_block_on_all_nodes(cluster)
     disks[1].end_read_faults()
     check_promise(accept_loss(cluster, keys), [], "P12.1: the lost keys")
+
+
+def test_lost_history_is_a_gap_of_the_archive(cluster: LocalCluster, tmp_path: Path) -> None:
+    """L12. The history's copy of a row precedes the row in its file."""
+    create_keyspace(cluster.connect_node(0), KEYSPACE)
+    run_transfer(cluster, "archive", tmp_path / "archive", "--once")
+    keys = write_compacted_rows(cluster)
+    cluster.kill_nodes(*NODE_INDEXES)
+    for node in cluster.nodes:
+        for path, offset in find_rows(node.data_directory, TABLE_FILES, keys[0]):
+            flip_byte(path, offset)
+    cluster.restart_nodes(*NODE_INDEXES, wait=False)
+    for index in NODE_INDEXES:
+        wait_for_damage(cluster, index)
+    cluster.wait_until_serving()
+    assert wait_for_loss_or_repair(cluster)
+    accept_loss(cluster, keys)
+    with start_admin_command(cluster, "archive", "--dir", tmp_path / "archive") as archiver:
+        assert archiver.stdout
+        first_line = next(line for line in archiver.stdout if line.startswith(("warning", "Archived")))
+    assert "because `repair --accept-loss`" in first_line

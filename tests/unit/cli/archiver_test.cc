@@ -87,7 +87,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     schema.Clear();
   }
 
-  void accept_loss() { store_.apply_mutation(ShardId{9}, make_history_loss_mutation(++now_micros)); }
+  void accept_loss() { store_.apply_mutation(kHistoryLossShards[0], make_history_loss_mutation(++now_micros)); }
 
   // The cells of an insert with `cell_micros` have that version.
   void write_row(const std::string& key, bool is_delete = false, ClockMicros cell_micros = 0) {
@@ -366,8 +366,9 @@ TEST_F(ArchiverTest, KeyspaceThatLivesBetweenTwoRoundsIsArchived) {
 TEST_F(ArchiverTest, AcceptedLossIsAGap) {
   run_rounds(1);
   const ClockMicros time_micros = write_row("a");
-  cluster_.before_read = [&, is_accepted = false](const backup::ArchiveReadRequest& /*request*/) mutable {
-    if (cluster_.now_micros > time_micros + 5 * kSecond && !std::exchange(is_accepted, true)) cluster_.accept_loss();
+  cluster_.before_read = [&, is_accepted = false](const backup::ArchiveReadRequest& request) mutable {
+    if (request.shard() == 200 && cluster_.now_micros > time_micros + 5 * kSecond && !std::exchange(is_accepted, true))
+      cluster_.accept_loss();
     return absl::OkStatus();
   };
   EXPECT_THAT(run_rounds(1).gaps, ElementsAre(HasSubstr("--accept-loss")));
