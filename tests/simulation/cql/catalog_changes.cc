@@ -30,7 +30,7 @@ Record& add_record(Workload& workload, const Change& change) {
     table->schema_calls.push_back(&record.call);
     if (!change.removal_kind) continue;
     record.parts.push_back({table, nullptr, {.kind = *change.removal_kind}});
-    for (int row = 0; row < kRowCount; ++row)
+    for (int row = 0; row <= kStaticRow; ++row)
       record.parts.back().operation.edits.push_back({Edit::Kind::kDeleteRow, row});
   }
   return record;
@@ -71,8 +71,9 @@ void remove_and_restore(Workload& workload, const Change& removal, const Change&
 
 Change make_creation(Table& table) {
   return {
-      fmt::format("CREATE TABLE IF NOT EXISTS {} (k int, c int, {}, PRIMARY KEY (k, c)){}", table.get_qualified_name(),
-                  table.has_counters ? "a counter, b counter" : "a int, b int, l list<int>",
+      fmt::format("CREATE TABLE IF NOT EXISTS {} (k int, c int, {}{}, PRIMARY KEY (k, c)){}",
+                  table.get_qualified_name(), table.has_counters ? "a counter, b counter" : "a int, b int, l list<int>",
+                  table.has_static_columns ? ", sa int static, sb int static, sl list<int> static" : "",
                   table.is_in_backfill_mode ? " WITH tombstone_gc = {'mode': 'disabled'}" : ""),
       &table,
       std::nullopt,
@@ -159,6 +160,7 @@ void create_catalog(Workload& workload) {
     for (const char* table_name : {"stable", "changing"}) {
       Table& table = history.tables.emplace_back(Table{keyspace, table_name, has_counters});
       table.is_in_backfill_mode = !has_counters && workload.draw_feature(Feature::kExplicitTimestamps, 0.5);
+      table.has_static_columns = !has_counters && workload.features.contains(Feature::kStaticColumns);
       changes.push_back(make_creation(table));
       if (!has_counters && workload.draw_feature(Feature::kIndexes, 0.6))
         std::ranges::copy(make_index_changes(table, /*is_creation=*/true), std::back_inserter(changes));

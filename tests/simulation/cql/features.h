@@ -13,6 +13,7 @@ enum class Feature : uint8_t {
   kListEdits,  // By index or value.
   kBatches,
   kTtls,
+  kStaticColumns,
   kPaging,  // With aggregates, IN and scans.
   kUse,
   kTruncate,
@@ -43,6 +44,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"list_edits", Feature::kListEdits},
                                                             {"batches", Feature::kBatches},
                                                             {"ttls", Feature::kTtls},
+                                                            {"static_columns", Feature::kStaticColumns},
                                                             {"paging", Feature::kPaging},
                                                             {"use", Feature::kUse},
                                                             {"truncate", Feature::kTruncate},

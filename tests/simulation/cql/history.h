@@ -39,6 +39,7 @@ struct Table {
   std::string name;
   bool has_counters = false;
   bool is_in_backfill_mode = false;
+  bool has_static_columns = false;
   CatalogFlag exists{true};
   CatalogFlag has_added_column{false};
   CatalogFlag has_default_ttl{false};  // Of kDefaultTtl.

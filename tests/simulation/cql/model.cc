@@ -26,12 +26,13 @@ Value RowState::get_list() const {
   return values;
 }
 
-bool RowState::matches_result(const ResultRow& result) const {
+bool RowState::matches_result(const ResultRow& result, bool is_static) const {
+  const std::string prefix = is_static ? "s" : "";
   for (size_t index = 0; index < kScalarNames.size(); ++index) {
-    const auto column = result.find(kScalarNames[index]);
+    const auto column = result.find(prefix + kScalarNames[index]);
     if (column != result.end() && (column->second.empty() ? kNull : column->second[0]) != cells[index]) return false;
   }
-  return !result.contains("l") || result.at("l") == get_list();
+  return !result.contains(prefix + "l") || result.at(prefix + "l") == get_list();
 }
 
 FieldSet Edit::get_written_fields() const {

@@ -1,5 +1,6 @@
 // The sequential specification of one partition of `(k int, c int, a int, b int, l list<int>, PRIMARY KEY (k, c))`,
 // to which ALTER TABLE may add `x int`. In a counter table, `a`, `b` and `x` are counters, and there is no `l`.
+// Other tables may have the static columns `sa`, `sb` and `sl`, which the model keeps as a further row.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -12,6 +13,7 @@
 namespace tidemark::simulation::application {
 
 inline constexpr int kRowCount = 3;  // The values of `c` start at zero.
+inline constexpr int kStaticRow = kRowCount;
 // Every written value is positive and unique in its run.
 inline constexpr int kNull = 0;
 
@@ -27,14 +29,14 @@ struct RowState {
   [[nodiscard]] bool exists() const { return !elements.empty() || cells != decltype(cells){}; }
   [[nodiscard]] int get_cell(Field field) const { return cells.at(static_cast<size_t>(field)); }
   [[nodiscard]] Value get_list() const;
-  // Whether each of the regular columns in `result` has this row's value.
-  [[nodiscard]] bool matches_result(const ResultRow& result) const;
+  // Whether each of the regular columns in `result`, or each of the static ones, has this row's value.
+  [[nodiscard]] bool matches_result(const ResultRow& result, bool is_static = false) const;
   bool operator==(const RowState&) const = default;
 
   std::array<int, static_cast<size_t>(Field::kList)> cells{};
   absl::InlinedVector<std::pair<int, int>, 4> elements;  // Positions and values, sorted.
 };
-using PartitionState = std::array<RowState, kRowCount>;
+using PartitionState = std::array<RowState, kRowCount + 1>;
 
 // One change of a statement to one row.
 struct Edit {

@@ -13,9 +13,21 @@ std::vector<int> list_rows(const Call& call) {
   return rows;
 }
 
+// The result of an unfiltered partition without rows is its static row.
+bool shows_static_row(const PartitionState& view) {
+  return view[kStaticRow].exists() &&
+         std::none_of(view.begin(), view.begin() + kRowCount, std::mem_fn(&RowState::exists));
+}
+
 // Whether the result holds those of `selected_rows` that exist, or a prefix of them if another page follows.
-bool are_rows_valid(const Response& result, int key, const std::vector<int>& selected_rows,
-                    const PartitionState& view) {
+bool are_rows_valid(const Response& result, int key, const std::vector<int>& selected_rows, const PartitionState& view,
+                    bool is_filtered = false) {
+  if (!is_filtered && selected_rows.size() == kRowCount && shows_static_row(view)) {
+    const auto has_key = [key](const ResultRow& row) { return row.at("k") == Value{key}; };
+    const auto row = std::ranges::find_if(result.rows, has_key);
+    return std::ranges::count_if(result.rows, has_key) == 1 && row->at("c").empty() &&
+           RowState().matches_result(*row) && view[kStaticRow].matches_result(*row, /*is_static=*/true);
+  }
   auto expected = selected_rows.begin();
   const auto skip_absent_rows = [&] {
     while (expected != selected_rows.end() && !view.at(*expected).exists()) ++expected;
@@ -24,7 +36,8 @@ bool are_rows_valid(const Response& result, int key, const std::vector<int>& sel
     if (row.at("k") != Value{key}) continue;
     skip_absent_rows();
     if (expected == selected_rows.end() || row.at("c") != Value{*expected}) return false;
-    if (!view.at(*expected++).matches_result(row)) return false;
+    if (!view.at(*expected++).matches_result(row) || !view[kStaticRow].matches_result(row, /*is_static=*/true))
+      return false;
   }
   skip_absent_rows();
   return expected == selected_rows.end() || !result.paging_state.empty();
@@ -32,8 +45,11 @@ bool are_rows_valid(const Response& result, int key, const std::vector<int>& sel
 
 bool are_aggregates_valid(const Response& result, const PartitionState& view) {
   int64_t sum = 0;
-  for (const RowState& row : view) sum += row.get_cell(Field::kA);
-  const int64_t count = std::ranges::count_if(view, &RowState::exists);
+  int64_t count = shows_static_row(view) ? 1 : 0;
+  for (int row = 0; row < kRowCount; ++row) {
+    sum += view.at(row).get_cell(Field::kA);
+    count += view.at(row).exists() ? 1 : 0;
+  }
   return result.rows == std::vector<ResultRow>{{{"row_count", {count}}, {"total", {sum}}}};
 }
 
@@ -136,8 +152,8 @@ void generate_index_read(Record& record, const History& history, const std::vect
   for (const Partition* selected : partitions) {
     if (has_key ? selected != &partition : &selected->table != &partition.table) continue;
     add_part(record, *selected, [=, rows = list_rows(record.call)](const Response& result, PartitionState view) {
-      std::ranges::replace_if(view, std::not_fn(matches_filter), RowState{});
-      return are_rows_valid(result, selected->key, rows, view);
+      std::replace_if(view.begin(), view.begin() + kRowCount, std::not_fn(matches_filter), RowState{});
+      return are_rows_valid(result, selected->key, rows, view, /*is_filtered=*/true);
     });
   }
 }
@@ -169,7 +185,8 @@ void generate_next_page(Record& record, const Record& previous) {
   record.call.request.paging_state = page.paging_state;
   std::vector<int> rows = previous.selected_rows;
   if (!page.rows.empty()) {
-    const auto last_row = std::ranges::find(rows, page.rows.back().at("c").at(0));
+    const Value& last_key = page.rows.back().at("c");
+    const auto last_row = std::ranges::find(rows, last_key.empty() ? kStaticRow : last_key.front());
     rows.erase(rows.begin(), last_row == rows.end() ? last_row : last_row + 1);
   }
   add_rows_part(record, *previous.parts.front().partition, std::move(rows));

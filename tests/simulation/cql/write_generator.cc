@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <regex>
 
 namespace tidemark::simulation::application {
 namespace {
@@ -25,11 +26,18 @@ Statement make_deletion(const Partition& partition, int row, const std::string& 
           {partition.key, row}};
 }
 
+// Makes a statement for kStaticRow name the static columns, and no clustering key. That is its last argument.
+void convert_to_static(Statement& statement) {
+  static const std::regex kColumnName(R"(\b[abl]\b)");
+  statement.text = std::regex_replace(absl::StrReplaceAll(statement.text, {{" AND c = ?", ""}}), kColumnName, "s$&");
+  statement.arguments.pop_back();
+}
+
 // A batch returns other columns and rows, which are not checked.
-bool is_result_valid(const Call& call, bool is_met, const RowState& row) {
+bool is_result_valid(const Call& call, bool is_met, const RowState& row, bool is_static) {
   const Response* result = call.find_result();
   if (result == nullptr || !result->is_refutation()) return is_met;
-  return !is_met && (call.request.batch_type || row.matches_result(result->rows[0]));
+  return !is_met && (call.request.batch_type || row.matches_result(result->rows[0], is_static));
 }
 
 }  // namespace
@@ -92,7 +100,8 @@ WriteGenerator::Write WriteGenerator::draw_insert(const Partition& partition, in
 }
 
 WriteGenerator::Write WriteGenerator::draw_scalar_write(const Partition& partition, int row) {
-  const size_t choice = simulator_.draw_index(8);
+  const size_t first_choice = row == kStaticRow ? 3 : 0;
+  const size_t choice = first_choice + simulator_.draw_index(8 - first_choice);
   if (choice < 2) return draw_insert(partition, row);
   if (choice == 2) return {make_deletion(partition, row, ""), {{kDeleteRow, row}}};
   const Field field = simulator_.draw_chance(0.7) ? Field::kA : Field::kB;
@@ -138,13 +147,15 @@ WriteGenerator::Write WriteGenerator::draw_range_deletion(const Partition& parti
   if (last_row + 1 < kRowCount) {
     write.statement.text += " AND c <= ?";
     write.statement.arguments.emplace_back(last_row);
+  } else {
+    write.edits.push_back({kDeleteRow, kStaticRow});
   }
   return write;
 }
 
 WriteGenerator::Condition WriteGenerator::draw_condition(const Partition& partition, int row, bool is_insert) {
   if (is_insert) return {{" IF NOT EXISTS"}, select_row(row), [](const RowState& state) { return !state.exists(); }};
-  if (simulator_.draw_chance(0.2)) return {{" IF EXISTS"}, select_row(row), &RowState::exists};
+  if (row != kStaticRow && simulator_.draw_chance(0.2)) return {{" IF EXISTS"}, select_row(row), &RowState::exists};
   const RowState guess = guess_row(partition, row);
   if (const Value elements = guess.get_list(); !elements.empty() && simulator_.draw_chance(list_probability_)) {
     return {{" IF l = ?", {elements}}, select_field(row, Field::kList), [elements](const RowState& state) {
@@ -173,7 +184,7 @@ void WriteGenerator::add_statement(Record& record, Write write, bool is_conditio
     operation.kind = Operation::Kind::kConditionalWrite;
     operation.read_fields |= condition.read_fields;
     operation.is_view_valid = [&call = record.call, row, is_met = condition.is_met](const PartitionState& view) {
-      return is_result_valid(call, is_met(view.at(row)), view.at(row));
+      return is_result_valid(call, is_met(view.at(row)), view.at(row), row == kStaticRow);
     };
   }
   std::vector<std::string> options;
@@ -184,6 +195,7 @@ void WriteGenerator::add_statement(Record& record, Write write, bool is_conditio
         fmt::format("TIMESTAMP {}", simulator_.read_wall_clock(*operation.explicit_time - simulator_.get_time())));
   const std::string using_clause = options.empty() ? "" : fmt::format(" USING {}", fmt::join(options, " AND "));
   absl::StrReplaceAll({{"{using}", using_clause}, {"{condition}", condition.clause.text}}, &write.statement.text);
+  if (row == kStaticRow) convert_to_static(write.statement);
   std::ranges::copy(condition.clause.arguments, std::back_inserter(write.statement.arguments));
   record.call.request.statements.push_back(std::move(write.statement));
   for (const Edit& edit : write.edits) {
@@ -202,8 +214,10 @@ void WriteGenerator::add_part(Record& record, const Partition& partition, int st
   if (statement_count == 1 && !is_conditional && simulator_.draw_chance(0.08))
     return add_statement(record, draw_range_deletion(partition), false);
   const auto first_row = static_cast<int>(simulator_.draw_index(row_count_));
+  const int static_index =
+      simulator_.draw_chance(static_probability_) ? static_cast<int>(simulator_.draw_index(statement_count)) : -1;
   for (int index = 0; index < statement_count; ++index) {
-    const int row = (first_row + index) % kRowCount;
+    const int row = index == static_index ? kStaticRow : (first_row + index) % kRowCount;
     add_statement(
         record,
         simulator_.draw_chance(list_probability_) ? draw_list_write(partition, row) : draw_scalar_write(partition, row),

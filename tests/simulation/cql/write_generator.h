@@ -57,6 +57,7 @@ class WriteGenerator {
   const double condition_probability_ = draw_probability(Feature::kConditions);
   const double batch_probability_ = draw_probability(Feature::kBatches);
   const double ttl_probability_ = draw_probability(Feature::kTtls);
+  const double static_probability_ = draw_probability(Feature::kStaticColumns);
   const double timestamp_probability_ = draw_probability(Feature::kExplicitTimestamps);
   Duration client_clock_error_{};  // Of the current write.
   std::map<const Partition*, std::vector<PartitionState>> guesses_;
