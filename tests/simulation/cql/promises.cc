@@ -44,6 +44,16 @@ bool do_writes_commute(const Operation& first, const Operation& second) {
   });
 }
 
+// Whether `read` is an index error, and `write` changes the size of none of its lists. The error then shows nothing of
+// it.
+bool spares_index_error(const Operation& write, const Operation& read) {
+  const auto keeps_size = [&read](const Edit& edit) {
+    return (edit.get_written_fields() & read.read_fields) == 0 ||
+           (edit.kind == Edit::Kind::kSetIndex && edit.value != kNull);
+  };
+  return read.read_fields != 0 && !read.is_refutation && !write.ttl && std::ranges::all_of(write.edits, keeps_size);
+}
+
 // P9, for a plain write `first`.
 bool must_lose_to(const Operation& first, const Operation& second, Duration first_epoch_time) {
   const Call& earlier = *first.call;
@@ -137,7 +147,8 @@ bool Promises::must_see(const Operation& observer, const Operation& write) const
   if (has_barriers && observer.kind != kRead)
     return !write.may_be_superseded || is_acknowledged_before(write, observer) || is_sent_before(write, observer);
   if (observer.kind == kConditionalWrite) return write.outcome == Outcome::kSuccess || write.kind != kPlainWrite;
-  if (write.outcome == Outcome::kSuccess && is_sent_before(write, observer)) return true;
+  if (write.outcome == Outcome::kSuccess && is_sent_before(write, observer))
+    return !spares_index_error(write, observer);
   if (observer.read_fields != 0) return is_acknowledged_before(write, observer);
   const bool has_converged = write.call->start_time < convergence_time && convergence_time <= call.start_time;
   if (has_converged && (write.is_committed || write.outcome == Outcome::kSuccess)) return true;
