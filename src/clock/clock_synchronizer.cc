@@ -262,16 +262,18 @@ class Synchronizer final : public ClockSynchronizer {
   void adopt_schedule(const cluster::TimestampSchedule& schedule) {
     const int min_epoch_count = schedule.deadline_micros() != 0 ? 2 : 1;
     if (schedule.revision() <= schedule_.revision() || schedule.epochs_size() < min_epoch_count) return;
-    const cluster::TimestampEpoch& last = *schedule.epochs().rbegin();
-    if (schedule.deadline_micros() == 0) {
-      spdlog::info(
-          "the timestamp epoch is agreed: wall_offset_micros={} lead_micros={} wall_error_micros={} "
-          "link_floor_micros={}",
-          last.wall_offset_micros(), last.lead_micros(), schedule.wall_error_micros(), schedule.link_floor_micros());
-    }
     schedule_ = schedule;
     is_proposal_stored_ = false;
+    if (has_had_bounds_) log_agreed_epoch();
     environment_.clock.publish_schedule(convert_schedule(schedule));
+  }
+
+  void log_agreed_epoch() const {
+    if (schedule_.epochs().empty() || schedule_.deadline_micros() != 0) return;
+    const cluster::TimestampEpoch& last = *schedule_.epochs().rbegin();
+    spdlog::info(
+        "the timestamp epoch is agreed: wall_offset_micros={} lead_micros={} wall_error_micros={} link_floor_micros={}",
+        last.wall_offset_micros(), last.lead_micros(), schedule_.wall_error_micros(), schedule_.link_floor_micros());
   }
 
   void send_message(NodeId node_id, const ClockMessage& message) {
@@ -435,6 +437,8 @@ class Synchronizer final : public ClockSynchronizer {
   void publish_bounds(MonotonicTime now) {
     const std::optional<ClockBounds> bounds = compute_bounds(now, kMinLeases);
     if (!bounds) return;
+    // Not earlier, so that a failed start prints only its error.
+    if (!std::exchange(has_had_bounds_, true)) log_agreed_epoch();
     if (schedule_.epochs().empty()) {
       const bool has_direct_bounds = compute_direct_bounds(now, Duration::zero()).has_value();
       environment_.clock.publish_schedule(make_measured_schedule(update_initial_translation(has_direct_bounds)));
@@ -445,6 +449,7 @@ class Synchronizer final : public ClockSynchronizer {
   ClockEnvironment environment_;
   const uint64_t boot_nonce_;
   const MonotonicTime boot_time_;
+  bool has_had_bounds_ = false;
   cluster::TimeServerSet servers_;
   std::vector<std::vector<NodeId>> voting_groups_;  // Of servers_.
   MonotonicTime epoch_start_time_;                  // When this node adopted servers_.
