@@ -10,6 +10,8 @@ elseif(TIDEMARK_PROFILE STREQUAL "use")
   # A function that has changed since the training, or that it did not call, is optimized as without a profile.
   set(profile_compile_options -fprofile-use -fprofile-correction --profile-partial-training -Wno-coverage-mismatch
                               -Wno-missing-profile)
+  # g++ 12 does not check the size of a function's value counters, and crashes on those of a changed function.
+  list(APPEND profile_compile_options -fno-vpt --no-profile-values)
   # The objects also hold machine code, so that the tests link them without link-time optimization.
   list(APPEND profile_compile_options -flto -ffat-lto-objects -fno-plt)
   # g++ reads the counters of NAME.cc.o from NAME.cc.gcda in the same directory.
