@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,6 +37,12 @@ struct AdminTokens {
   std::string token;            // token = "..."
   std::string alternate_token;  // alternate_token = "...": equally valid, for a rotation.
   std::string read_only_token;  // read_only_token = "...": for status and metrics.
+};
+
+// What SIGHUP replaces in a node's outgoing admin calls.
+struct ReloadedCredentials {
+  AdminTokens admin_tokens;
+  std::string ca_file;
 };
 
 // A node's validated configuration. The comments give the TOML keys; docs/configuration.md is the reference. Relative
@@ -91,9 +98,9 @@ struct Config {
   TlsConfig tls;
 
   AdminTokens admin_tokens;
-  // Replaces admin_tokens.token in outgoing calls, unless it is empty. NodeSecurity sets it on SIGHUP.
-  std::shared_ptr<SynchronizedValue<std::string>> reloaded_admin_token =
-      std::make_shared<SynchronizedValue<std::string>>(std::string());
+  // NodeSecurity sets it on SIGHUP.
+  std::shared_ptr<SynchronizedValue<std::optional<ReloadedCredentials>>> reloaded_credentials =
+      std::make_shared<SynchronizedValue<std::optional<ReloadedCredentials>>>(std::nullopt);
 
   std::string path;  // Of the file.
   // The TOML text of each top-level key that is read only at start-up: all but [tls] and [admin].

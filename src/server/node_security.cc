@@ -98,7 +98,7 @@ absl::Status NodeSecurity::reload_files() {
     contexts_.peer->copy_settings(*contexts.peer);
   }
   admin_tokens_.set_value(config.admin_tokens);
-  startup_config_.reloaded_admin_token->set_value(config.admin_tokens.token);
+  startup_config_.reloaded_credentials->set_value(ReloadedCredentials{config.admin_tokens, config.tls.ca_file});
   next_warning_time_ = 0;
   warn_of_ignored_keys(startup_config_, config);
   spdlog::info("reloaded the certificates and admin tokens");

@@ -11,8 +11,10 @@ import time
 from pathlib import Path
 
 import pytest
+from cassandra import InvalidRequest
+from cassandra.protocol import ConfigurationException, SyntaxException
 
-from support.cluster import REQUEST_TIMEOUT_SECONDS, LocalCluster, Node, run_tidemark
+from support.cluster import BINARY, REQUEST_TIMEOUT_SECONDS, LocalCluster, Node, run_tidemark
 from support.tls_cluster import HOSTS, TlsCluster, create_certificates, open_tls_cluster
 from support.waiting import wait_until
 
@@ -140,3 +142,56 @@ def test_authenticated_local_cluster_protects_its_data(new_cluster: LocalCluster
         ("upgrade/finalize", 200),
     ):
         assert any(f"path=/v1/{path} client=127." in line and f"status={status_code}" in line for line in events)
+
+
+def test_wiped_node_rejoins_with_its_alternate_token(new_cluster: LocalCluster) -> None:
+    """K1233."""
+    new_cluster.start(loop_count=1, config={"admin.token": OLD_TOKEN})
+    set_tokens(new_cluster.nodes[2], token=NEW_TOKEN, alternate_token=OLD_TOKEN)
+    new_cluster.kill_nodes(2)
+    new_cluster.wipe_disk(2)
+    new_cluster.restart_nodes(2)
+    new_cluster.wait_until_serving()
+
+
+def test_waiting_node_uses_reloaded_ca_path(tmp_path: Path) -> None:
+    """K1234."""
+    create_certificates(tmp_path)
+    issue_certificate(tmp_path, "other", "other")
+    host = HOSTS["europe"]
+    with open_tls_cluster(tmp_path) as cluster:
+        cluster.processes[host].kill()
+        cluster.processes[host].wait()
+        shutil.rmtree(tmp_path / "data-3")
+        # The node starts with a certificate of another CA, so it gets no record until the reload.
+        issue_certificate(tmp_path, "127.0.0.4", "other")
+        config_file = tmp_path / "3.toml"
+        config = config_file.read_text()
+        config_file.write_text(
+            config.replace('"ca.pem"', '"other.pem"').replace(f'_file = "{host}.', '_file = "127.0.0.4.')
+        )
+        with (
+            open(tmp_path / f"{host}.log", "wb") as log,
+            subprocess.Popen([BINARY, "serve", "--config", config_file], stderr=log) as process,
+        ):
+            try:
+                cluster.processes[host] = process
+                cluster.wait_for_log(host, "no member has sent the cluster record")
+                config_file.write_text(config)
+                cluster.reload_node(host, RELOADED)
+                wait_until(lambda: cluster.is_ready(host), "the node is ready", 60, (OSError,))
+            finally:
+                process.kill()
+
+
+def test_refused_role_option_is_not_logged(new_cluster: LocalCluster) -> None:
+    """K1235."""
+    new_cluster.start(loop_count=1, auth=True)
+    session = new_cluster.connect_node(0)
+    option_texts = ("{'password': 'secret-value'}", "{'password': ['secret-value']}", "'secret-value'")
+    for options in option_texts:
+        with pytest.raises((InvalidRequest, ConfigurationException, SyntaxException)):
+            session.execute(f"CREATE ROLE clerk WITH OPTIONS = {options}")
+    log = new_cluster.nodes[0].log_file.read_text()
+    assert log.count("CREATE ROLE") == len(option_texts)
+    assert "secret-value" not in log

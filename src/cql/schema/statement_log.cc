@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cql/schema/authorization.h"
+#include "cql/schema/options.h"
 
 namespace tidemark::cql {
 namespace {
@@ -66,6 +67,14 @@ Event describe_event(const ChangePermissions& statement) {
                      statement.keyspace.empty() ? "*" : statement.keyspace.substr(0, kMaxLoggedTextBytes));
 }
 
+std::string describe_result(const SchemaStatement& statement, const absl::Status& result) {
+  if (result.ok()) return "ok";
+  // The error quotes the refused value, which may be a password.
+  const auto* role = std::get_if<DefineRole>(&statement);
+  if (role != nullptr && role->options && !parse_role_quotas(*role->options).ok()) return "invalid OPTIONS";
+  return std::string(result.message().substr(0, kMaxLoggedTextBytes));
+}
+
 }  // namespace
 
 void log_schema_statement(const SchemaStatement& statement, std::string_view role_name, std::string_view client_address,
@@ -73,7 +82,7 @@ void log_schema_statement(const SchemaStatement& statement, std::string_view rol
   const Event event = std::visit([](const auto& alternative) { return describe_event(alternative); }, statement);
   if (!event) return;
   spdlog::info("{} role={:?} client={} result={:?}", *event, role_name, client_address,
-               result.ok() ? "ok" : std::string(result.message().substr(0, kMaxLoggedTextBytes)));
+               describe_result(statement, result));
 }
 
 }  // namespace tidemark::cql

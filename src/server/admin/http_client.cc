@@ -130,21 +130,25 @@ std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& 
   std::map<size_t, std::shared_ptr<Exchange>> running_exchanges;
   size_t next_index = 0;
   const auto is_finished = [&] { return next_index == calls.size() && running_exchanges.empty(); };
-  const auto start_call = [&](size_t index) {
-    const auto on_done = [&, index](absl::StatusOr<std::string> result) {
+  std::function<void(size_t, const std::string&)> start_call = [&](size_t index, const std::string& token) {
+    const bool has_alternate = !credentials.alternate_token.empty() && token != credentials.alternate_token;
+    const auto on_done = [&, index, has_alternate](absl::StatusOr<std::string> result) {
+      if (has_alternate && absl::IsUnauthenticated(result.status()))
+        return start_call(index, credentials.alternate_token);
       results[index] = std::move(result);
       running_exchanges.erase(index);
       if (is_finished()) timer.cancel();
     };
     running_exchanges[index] = std::make_shared<Exchange>(io_context, tls_context ? &*tls_context : nullptr, on_done);
-    running_exchanges[index]->start_call(calls[index], calls[index].token.value_or(credentials.token));
+    running_exchanges[index]->start_call(calls[index], token);
   };
   std::function<void(error_code)> run_tick = [&](error_code /*error*/) {
     if (is_finished()) return;
     for (const auto& [index, exchange] : running_exchanges) exchange->handle_tick();
     const size_t start_count = std::min(kMaxStartsPerTick, kMaxConcurrentCalls - running_exchanges.size());
     const size_t end_index = std::min(calls.size(), next_index + start_count);
-    while (next_index < end_index) start_call(next_index++);
+    for (; next_index < end_index; ++next_index)
+      start_call(next_index, calls[next_index].token.value_or(credentials.token));
     timer.expires_after(kTickInterval);
     timer.async_wait(run_tick);
   };

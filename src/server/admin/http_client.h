@@ -26,6 +26,7 @@ struct HttpCredentials {
   std::string token;    // Sent as a bearer token unless it is empty.
   std::string ca_file;  // If set, requests use TLS, and this CA must have signed the server's certificate.
   const net::TlsContext* tls_context = nullptr;  // A node's context for peers, instead of `ca_file`.
+  std::string alternate_token;                   // If set, a call that is refused with status 401 is repeated with it.
 };
 
 struct HttpCall {

@@ -126,8 +126,9 @@ NodeReport collect_node_report(const NodeHandles& node) {
 }
 
 HttpCredentials get_credentials(const Config& config) {
-  const std::string reloaded_token = config.reloaded_admin_token->get_value();
-  return {.token = reloaded_token.empty() ? config.admin_tokens.token : reloaded_token, .ca_file = config.tls.ca_file};
+  const auto [tokens, ca_file] =
+      config.reloaded_credentials->get_value().value_or(ReloadedCredentials{config.admin_tokens, config.tls.ca_file});
+  return {.token = tokens.token, .ca_file = ca_file, .alternate_token = tokens.alternate_token};
 }
 
 HttpCall make_member_call(const cluster::Member& member, std::string path) {
