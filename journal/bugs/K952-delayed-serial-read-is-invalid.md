@@ -1,9 +1,8 @@
 # K952: A delayed `SERIAL` read gets `Invalid`
 
-- **State:** open
+- **State:** fixed
 - **Found by:** the audit
-- **Test:** none
-- **Known issue:** A `SERIAL` read that reaches its node over 7 s after it was stamped gets `Invalid` instead of `ReadTimeout`, so drivers do not retry it. Execute it again.
+- **Test:** `tests/regression/write_order/test_delayed_serial_read.py`
 
 ## Symptom
 
@@ -11,8 +10,8 @@ The audit's client stalled twice for 7 to 8 s. Its waiting writes got `WriteTime
 
 ## Cause
 
-`make_timestamp_error` in `src/cql/session/request_stamper.cc` uses a timeout only for writes.
+`make_timestamp_error` in `src/cql/session/request_stamper.cc` used a timeout only for writes.
 
 ## Fix
 
-None yet. A `ReadTimeout` up to an age of a minute would match the writes.
+The read gets `ReadTimeout` up to an age of a minute, as writes get `WriteTimeout`. The simulation no longer accepts `Invalid` for it.

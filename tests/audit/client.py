@@ -132,7 +132,7 @@ class Client:
         elif not self._is_settled(operation.start):
             operation.max_age_error_seconds = MAX_WALL_CLOCK_LEAD_SECONDS
             self._count_window(operation)
-        # Unlike a write, a SERIAL read that was delayed beyond the limit gets Invalid.
+        # A SERIAL read that was delayed beyond the limit is refused on a healthy cluster too.
         is_delayed_read = (
             kind == "serial_read"
             and operation.end - operation.apparent_start > MAX_WRITE_AGE_SECONDS

@@ -33,9 +33,9 @@ absl::Status make_timestamp_error(TimestampVerdict verdict, int64_t timestamp_mi
       "behind. {}",
       difference, clock::kMaxWriteAge / std::chrono::seconds(1), kRemedies);
   // Some drivers hide the message of a WriteTimeout.
-  return is_write && age <= clock::kMaxPlausibleDelay
-             ? make_write_timeout_error(Consistency::kQuorum, "SIMPLE", message)
-             : make_error(ErrorCode::kInvalid, message);
+  if (age > clock::kMaxPlausibleDelay) return make_error(ErrorCode::kInvalid, message);
+  return is_write ? make_write_timeout_error(Consistency::kQuorum, "SIMPLE", message)
+                  : make_read_timeout_error(Consistency::kSerial, message);
 }
 
 }  // namespace

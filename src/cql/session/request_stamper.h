@@ -41,7 +41,7 @@ class RequestStamp {
   std::optional<clock::AssignedVersion> get_version();
 
   // Returns the error for a refused timestamp, or how long the request must still be held because its timestamp is
-  // ahead. The error is a WriteTimeout only if `is_write`.
+  // ahead. `is_write` selects the kind of a timeout.
   absl::StatusOr<Duration> check_timestamp(bool is_write);
 
   // Call each time before a write with `version` is sent to the partitions. Returns false if that version and the one

@@ -14,8 +14,6 @@ using cql::ErrorCode;
 constexpr Duration kFailedCallDuration = 3s;
 // A timestamp is timely up to an age of 40 ms, of which the client's connection can take 20 ms.
 constexpr Duration kMaxHarmlessLag = 20ms;
-// By which a node's clock can overstate the age of a request.
-constexpr Duration kMaxAgeError = 300ms;
 
 bool overlaps_call(const Call& call, const Call& other) {
   Duration end_time = other.end_time;
@@ -154,11 +152,8 @@ bool is_expected_rejection(const Record& record, const Attempt& attempt, const R
   if (promises.max_clock_lead == Duration{} && !is_fault_free(call, promises) &&
       response.message.find("ahead of") != std::string::npos)
     return true;
-  // A write that is too old gets WriteTimeout, since none here reaches an age of a minute.
-  const Duration age = attempt.response_time - call.start_time - call.clock_error;
-  if (call.clock_error > promises.max_clock_lead) return true;
-  return call.request.consistency == Consistency::kSerial && age > clock::kMaxWriteAge - kMaxAgeError &&
-         (has_wrong_clock(call, promises) || !is_fault_free(call, promises));
+  // A request that is too old gets a timeout, since none here reaches an age of a minute.
+  return call.clock_error > promises.max_clock_lead;
 }
 
 bool is_transient(ErrorCode code) {
