@@ -51,6 +51,27 @@ edits are refused.
 [K783](bugs/K783-recovery-restores-backfill-mode.md): the lease assumes that the mode never returns, which a lossy recovery broke.
 [K931](bugs/K931-recovery-continues-in-wrong-store-format.md): a recovery also assumed that a `TRUNCATE` keeps the format in the store's name.
 
+### Two scales
+
+An ordinary write is stored at its timestamp plus the version lead, and an explicit one at its bare value
+([K1230](bugs/K1230-explicit-timestamp-loses-to-own-write.md), [K1231](bugs/K1231-mixed-batch-loses-explicit-write.md)). A value that is within the lead
+below a stored `WRITETIME` is ambiguous: from a client's clock it should win, and from an older `WRITETIME` it must lose. These options were only worked through on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Add the lead to explicit values | `WRITETIME` no longer returns the value, and `DELETE ... USING TIMESTAMP <writetime>` deletes the following 30 ms too. |
+| Also subtract it in `WRITETIME` | Changes the meaning of stored cells, and release 0.6 would answer differently. The lead of an old cell is not stored. |
+| Add it only to values near the request's timestamp, or only to deletes | A fresh `WRITETIME + 1` is as near. JanusGraph deletes at a value and inserts 1 µs above it. |
+| Search for conflicts in that interval, and refuse | A read for each recent value, no right result, and it refuses `WRITETIME - 1`, which must lose silently. |
+| Acknowledge 10 ms later, the permitted clock error | Costs 10 ms between close regions, and fails beyond that error. |
+| **Acknowledge no earlier than the lead after the arrival** | The client stamped before the arrival, so its clock has passed the version, whatever its error. No format changes, and the round trip of the reference WAN is longer. |
+
+Within one batch there is no acknowledgement to wait for. Lowering the ordinary statement to the bare timestamp would give Cassandra's result, but that delete would
+miss the ordinary writes of the preceding 30 ms, which may still be in flight through other nodes. Raising the explicit one changes its `WRITETIME`. So the batch is
+refused, but only if the two write the same cells: it then never had the intended result.
+
+A write that is still in flight remains. Its connection could detect the case, but drivers spread requests over connections, and a retry would get past the refusal.
+
 ## Checks
 
 The `cql` simulation orders such writes by their values, and pauses until their tombstones can be purged. It catches a planted purge in backfill

@@ -26,6 +26,8 @@ and 69 were equal. Averages of integers and floats were equal.
 An operator widens a float to a double before it converts it to a decimal. `CAST` keeps the float's shortest digits, as Cassandra's `CastFcts`
 does. The test of the product passes with the fix.
 
+`sum` and `avg` start at a zero of scale 0, as in Cassandra. Before, the sum of 1E+2 and 2E+2 was 3E+2, and their mean was rounded to 2E+2.
+
 ## Failed attempt
 
 A running mean with each increment rounded half to even, as in Cassandra's `AggregateFcts`, passed the test of `avg`, but was undone as worse

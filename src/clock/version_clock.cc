@@ -52,6 +52,17 @@ std::pair<ClockMicros, ClockMicros> date_cluster_time(const TimestampSchedule& s
   return {epoch.lead_micros, start_micros + lead_micros};
 }
 
+// The hardware time by which the clock that stamped the request has passed its version, whatever that clock's error,
+// and even if it is read in whole milliseconds. An explicit timestamp from that clock then beats the write.
+MonotonicTime get_client_passing_time(const AssignedVersion& assigned) {
+  constexpr ClockMicros kClientResolutionMicros = 1000;
+  if (assigned.start.version_half_micros == 0) return {};
+  const ClockMicros passed_micros =
+      (assigned.version.clock_micros / kClientResolutionMicros + 1) * kClientResolutionMicros;
+  const Duration lead = std::chrono::microseconds(passed_micros - assigned.start.micros);
+  return assigned.start.arrival_time + lead + lead / kRateErrorDivisor;
+}
+
 Duration read_system_clock(clockid_t clock_id) {
   timespec time{};
   clock_gettime(clock_id, &time);
@@ -321,15 +332,11 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
   if (awaits_poll && now - assigned.assignment_time > kMaxWriteAge) return std::nullopt;
   assigned.is_suspect = assigned.awaits_new_samples || awaits_poll;
   if (!assigned.is_suspect) {
-    // By then, the client's own clock has passed the version too, so that its next USING TIMESTAMP is higher.
-    const std::chrono::microseconds lead(assigned.version.clock_micros - assigned.start.micros);
-    const Duration min_delay = assigned.start.version_half_micros == 0
-                                   ? Duration::zero()
-                                   : std::max(assigned.start.arrival_time + lead - now, Duration::zero());
-    if (earliest > version_micros) return min_delay;
+    const Duration client_delay = std::max(get_client_passing_time(assigned), now) - now;
+    if (earliest > version_micros) return client_delay;
     Duration delay = std::chrono::microseconds(version_micros - earliest + 2);
     delay += 2 * delay / kRateErrorDivisor;
-    if (now + delay < bounds.expiry_time) return std::max(delay, min_delay);
+    if (now + delay < bounds.expiry_time) return std::max(delay, client_delay);
     assigned.is_suspect = true;
   }
   return now < bounds.expiry_time + kNewBoundsTimeout ? std::optional(kSuspectRecheckInterval) : std::nullopt;

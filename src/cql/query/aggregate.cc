@@ -77,6 +77,11 @@ absl::Status Accumulator::add_to_sum(std::string_view bytes) {
     state_ = encode_number(floating_sum_.get_sum());
     return absl::OkStatus();
   }
+  if (!state_ && type_->kind == TypeKind::kDecimal) {
+    // As in Cassandra, the sum starts at 0, so its scale is not negative unless that exceeds the size of a value.
+    state_ = compute_arithmetic('+', type_->kind, *parse_scalar(type_->kind, "0"), addend).value_or(addend);
+    return absl::OkStatus();
+  }
   TIDEMARK_ASSIGN_OR_RETURN(state_, state_ ? compute_arithmetic('+', get_sum_kind(), *state_, addend) : addend);
   return absl::OkStatus();
 }

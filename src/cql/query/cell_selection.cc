@@ -27,11 +27,6 @@ bool selects_stored_elements(const Expression& expression) {
          std::none_of(expression.arguments.begin() + 1, expression.arguments.end(), depends_on_row);
 }
 
-// The scales of a clustering key are those of the row's newest cell. A user type has none until it gains a decimal.
-bool needs_newest_cell(const Column& column) {
-  return column.is_primary_key() && column.has_key_scales && contains_kind(*column.type, TypeKind::kDecimal);
-}
-
 void add_used_cells(const Expression& expression, CellSelection& selection) {
   if (selects_stored_elements(expression)) return selection.element_selections.push_back(expression);
   if (const Column* column = expression.column; column != nullptr && column->is_primary_key()) {
@@ -70,6 +65,10 @@ CellRange evaluate_list_range(const Expression& expression, Evaluator& evaluator
 }
 
 }  // namespace
+
+bool needs_newest_cell(const Column& column) {
+  return column.is_primary_key() && column.has_key_scales && contains_kind(*column.type, TypeKind::kDecimal);
+}
 
 CellRange make_column_range(const Column& column) {
   return column.type->is_multi_cell() ? make_element_range(column.attribute_id) : make_value_range(column.attribute_id);

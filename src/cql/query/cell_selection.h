@@ -18,6 +18,9 @@ struct CellSelection {
   std::vector<Expression> element_selections;  // Elements and slices whose keys are the same for every row.
 };
 
+// The scales of a clustering key are those of the row's newest cell. A user type has none until it gains a decimal.
+bool needs_newest_cell(const Column& column);
+
 // All cells of a static or regular column.
 CellRange make_column_range(const Column& column);
 

@@ -161,6 +161,9 @@ ReadRequest ConditionBinder::make_read_request(std::string partition_key, const 
       ranges.push_back(make_column_range(column));
   }
   normalize_cell_ranges(ranges);
+  // The result shows the keys of rows of which only the tested columns are read.
+  request.reads_newest_prefix =
+      is_batch_ && !tests_existence_ && writes_rows_ && std::ranges::any_of(schema_.columns, needs_newest_cell);
   return request;
 }
 

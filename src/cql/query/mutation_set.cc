@@ -54,11 +54,15 @@ std::optional<ListAccess::Kind> classify_list_access(absl::Span<const EvaluatedO
   return combined;
 }
 
-size_t count_rows_with_cells(std::string_view rows) {
+// Counts only the cells that `read_request` selects.
+size_t count_rows_with_cells(const ReadRequest& read_request, std::string_view rows) {
   size_t row_count = 0;
   ReadResultReader reader(rows);
   for (ResultRow row; reader.read_row(row);) {
-    if (Cell cell; RecordReader(row.cells).read_cell(cell)) ++row_count;
+    RecordReader cells(row.cells);
+    Cell cell;
+    if (read_request.reads_newest_prefix) cells.read_cell(cell);
+    if (cells.read_cell(cell)) ++row_count;
   }
   return row_count;
 }
@@ -99,7 +103,8 @@ ListAccesses make_refuted_accesses(const ListAccesses& accesses, const ReadReque
                                    std::string_view rows) {
   // The result shows whether a row exists, which a write to any column can change unless the row has a selected cell.
   const bool may_read_any_row = read_request.ranges.empty();
-  const bool has_cells_in_all_rows = !may_read_any_row && count_rows_with_cells(rows) == read_request.ranges.size();
+  const bool has_cells_in_all_rows =
+      !may_read_any_row && count_rows_with_cells(read_request, rows) == read_request.ranges.size();
   ListAccesses refuted_accesses;
   for (ListAccess access : has_cells_in_all_rows ? accesses : cover_whole_rows(accesses)) {
     access.kind = ListAccess::Kind::kRefutedWrite;
@@ -117,8 +122,9 @@ uint64_t find_existence_columns(uint64_t column_mask, const ReadRequest& read_re
     for (Cell cell; reader.read_cell(cell);) present_static_mask |= get_static_bit(cell.attribute_id);
   }
   const bool lacks_static_cell = (column_mask & kStaticMask) != 0 && (column_mask & present_static_mask) == 0;
-  const bool lacks_row_cell = read_request.ranges.empty() ? (column_mask & kRowMask & ~kRowMarkerMask) != 0
-                                                          : count_rows_with_cells(rows) < read_request.ranges.size();
+  const bool lacks_row_cell = read_request.ranges.empty()
+                                  ? (column_mask & kRowMask & ~kRowMarkerMask) != 0
+                                  : count_rows_with_cells(read_request, rows) < read_request.ranges.size();
   return ((lacks_static_cell ? kStaticMask : 0) | (lacks_row_cell ? kRowMask : 0)) & ~column_mask;
 }
 
@@ -290,6 +296,8 @@ void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& part
   if (!selects_rows) {
     add_list_access(ListAccess::Kind::kBlindWrite, partition, std::nullopt);
     add_row_access(partition, std::nullopt);
+    add_timestamp_access(write, partition, std::nullopt,
+                         restrictions.has_clustering_key_condition() ? kRowMask : kFullMask);
   }
   if (!selects_rows && !restrictions.has_clustering_key_condition()) return partition.builder.delete_partition();
   for (const ClusteringRange& range : write.ranges) {
@@ -298,6 +306,7 @@ void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& part
     if (selects_rows) {
       add_list_access(ListAccess::Kind::kBlindWrite, partition, range.start);
       add_row_access(partition, range.start);
+      add_timestamp_access(write, partition, range.start, kRowMask);
       partition.builder.begin_row(range.start);
       partition.builder.delete_row();
     } else {
@@ -340,6 +349,23 @@ void MutationSet::add_row_access(const PartitionWrite& partition, std::optional<
     row_accesses_.push_back({ListAccess::Kind::kPlainWrite, hash_partition(partition), hash_row(clustering_key)});
 }
 
+void MutationSet::add_timestamp_access(const EvaluatedWrite& write, const PartitionWrite& partition,
+                                       std::optional<std::string_view> clustering_key, uint64_t column_scope) {
+  if (timestamp_overlap_ == nullptr) return;
+  const std::optional<ClockMicros>& timestamp_micros = partition.timestamp_micros;
+  // A delete also wins a tie.
+  if (timestamp_micros && *timestamp_micros + (write.plan.kind == WriteKind::kDelete ? 1 : 0) <= start_micros_) return;
+  using Writer = TimestampOverlap::Writer;
+  timestamp_overlap_->add_access(timestamp_micros ? Writer::kLaterExplicit : Writer::kOrdinary,
+                                 &partition - partitions_.data(), hash_row(clustering_key),
+                                 compute_column_mask(write.plan) & column_scope);
+  if (!timestamp_overlap_->has_overlap()) return;
+  evaluator_.record_error(make_invalid_error(
+      "USING TIMESTAMP cannot override a statement of the same batch that has no such clause and the request's "
+      "timestamp, {}. Give both statements the clause",
+      start_micros_));
+}
+
 void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partition) {
   const absl::Span<const EvaluatedOperation> operations = write.operations;
   const size_t static_count = write.static_operation_count;
@@ -355,6 +381,7 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
   if (write.plan.is_static_only) add_row_access(partition, std::nullopt);
   if (static_count > 0) {
     add_row_access(partition, "");
+    add_timestamp_access(write, partition, std::nullopt, kStaticMask);
     if (const auto kind = classify_list_access(operations.first(static_count))) add_list_access(*kind, partition, "");
     partition.builder.begin_static_row();
     RowWriter writer(partition, nullptr, nullptr, write.ttl_seconds, evaluator_, list_rows_);
@@ -369,6 +396,7 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
     if (!update_size(partition)) return;
     if (list_access_kind) add_list_access(*list_access_kind, partition, key);
     add_row_access(partition, key);
+    add_timestamp_access(write, partition, key, kRowMask);
     partition.builder.begin_row(key);
     const std::string* scales = write.clustering_scales.empty() ? nullptr : &write.clustering_scales[index];
     RowWriter writer(partition, &key, scales, write.ttl_seconds, evaluator_, list_rows_);

@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <string>
 
 #include "cql/query/list_access.h"
 #include "cql/query/row_selection.h"
 #include "cql/query/row_writer.h"
+#include "cql/query/timestamp_overlap.h"
 #include "model/read_request.h"
 
 namespace tidemark::cql {
@@ -49,6 +51,12 @@ class MutationSet {
   void set_versions(const PlainWriteVersions& versions) { versions_ = versions; }
   // For a conditional write, whose version is that of its decision.
   void set_ttl_start(ClockMicros start_micros) { ttl_start_micros_ = start_micros; }
+
+  // Call it first for a request with a timestamp clause. `start_micros` is the request's timestamp on the cluster time.
+  void check_timestamp_overlaps(ClockMicros start_micros) {
+    start_micros_ = start_micros;
+    timestamp_overlap_ = std::make_unique<TimestampOverlap>();
+  }
 
   // Uses evaluator.values. `later_schema` is set for the repetition of a write whose table has changed: an INSERT JSON
   // also assigns the added columns, and a write that uses a changed default TTL fails.
@@ -99,6 +107,9 @@ class MutationSet {
   void add_list_access(ListAccess::Kind kind, const PartitionWrite& partition,
                        std::optional<std::string_view> clustering_key);
   void add_row_access(const PartitionWrite& partition, std::optional<std::string_view> clustering_key);
+  // `clustering_key` is absent for the static row or several rows. `column_scope` masks the columns of `write`.
+  void add_timestamp_access(const EvaluatedWrite& write, const PartitionWrite& partition,
+                            std::optional<std::string_view> clustering_key, uint64_t column_scope);
 
   Evaluator& evaluator_;
   ListRows& list_rows_;
@@ -109,6 +120,8 @@ class MutationSet {
   std::optional<PlainWriteVersions> versions_;
   std::optional<ClockMicros> ttl_start_micros_;
   TimestampUse timestamp_use_;
+  ClockMicros start_micros_ = 0;
+  std::unique_ptr<TimestampOverlap> timestamp_overlap_;
   ClockMicros default_ttl_change_micros_ = 0;
   size_t size_bytes_ = 0;
   size_t row_count_ = 0;

@@ -169,6 +169,10 @@ class WriteExecution final : public Execution {
                                [](const WritePlan& plan) { return plan.kind == WriteKind::kDelete; });
   }
 
+  static bool has_timestamp_clause(const BoundStatement& bound) {
+    return std::ranges::any_of(bound.plan->writes, [](const WritePlan& plan) { return plan.timestamp.has_value(); });
+  }
+
   [[nodiscard]] bool has_counters() const {
     return std::ranges::any_of(statements_, [](const BoundStatement& bound) {
       return !bound.plan->writes.empty() && bound.plan->writes.front().schema->has_counters();
@@ -227,6 +231,9 @@ class WriteExecution final : public Execution {
         {assigned_.version, assigned_.is_certain() ? assigned_.version : Version{assigned_.max_visible_micros + 1},
          assigned_.is_certain() ? 0 : assigned_.arrival_micros,
          request_id_.value_or(make_increment_id(assigned_.version))});
+    if (std::ranges::any_of(statements_, has_timestamp_clause)) [[unlikely]] {
+      evaluation.mutations.check_timestamp_overlaps(assigned_.start.micros);
+    }
     visit_writes([&](const BoundStatement& bound, const WritePlan& write, WriteInputs& inputs) {
       if (!evaluator.get_status().ok()) return;
       if (precedes_generation(*write.schema)) [[unlikely]] {

@@ -37,3 +37,36 @@ def test_average_is_the_rounded_mean(session: Session, row_counts: dict[str, int
         keys = ", ".join(str(index * 1000 + offset) for offset in range(row_count))
         session.execute(f"UPDATE bids SET rate = {rate} WHERE lane = 1 AND id IN ({keys})")
     check_promise(str(session.execute("SELECT avg(rate) FROM bids WHERE lane = 1").one()[0]), expected, "avg(rate)")
+
+
+@pytest.mark.usefixtures("keyspace")
+def test_aggregates_of_decimals_have_no_negative_scale(session: Session) -> None:
+    session.execute("CREATE TABLE bids (lane int, id int, rate decimal, PRIMARY KEY (lane, id))")
+    for index, rate in enumerate(["1E+2", "2E+2"]):
+        session.execute(f"INSERT INTO bids (lane, id, rate) VALUES (1, {index}, {rate})")
+    row = session.execute("SELECT sum(rate), avg(rate) FROM bids WHERE lane = 1").one()
+    check_promise([str(value) for value in row], ["300", "150"], "sum(rate) and avg(rate)")
+
+
+@pytest.mark.usefixtures("keyspace")
+@pytest.mark.parametrize("condition", ["IF bidder = 5", "IF owner = 5", "IF NOT EXISTS"])
+def test_refuted_batch_shows_the_scale_of_its_key(session: Session, condition: str) -> None:
+    """K1232."""
+    session.execute(
+        "CREATE TABLE bids (lane int, rate decimal, owner int STATIC, bidder int, tons int, PRIMARY KEY (lane, rate))"
+    )
+    write = f"INSERT INTO bids (lane, rate) VALUES (1, 3) {condition}"
+    if condition != "IF NOT EXISTS":
+        write = f"UPDATE bids SET tons = 1 WHERE lane = 1 AND rate = 3 {condition}"
+    for text, expected_rate in (
+        ("UPDATE bids SET tons = 2 WHERE lane = 1 AND rate = 3.00", "3.00"),
+        ("INSERT INTO bids (lane, rate, bidder) VALUES (1, 3.0, 1)", "3.0"),
+        ("UPDATE bids SET tons = 3 WHERE lane = 1 AND rate = 3.000", "3.000"),
+    ):
+        session.execute(text)
+        is_applied, _, rate, *_ = session.execute(f"BEGIN BATCH {write} APPLY BATCH").one()
+        check_promise((is_applied, str(rate)), (False, expected_rate), f"the result after {text}")
+    applied = session.execute(
+        "BEGIN BATCH UPDATE bids SET tons = 4 WHERE lane = 1 AND rate = 3 IF bidder = 1 APPLY BATCH"
+    )
+    assert applied.one()[0]
