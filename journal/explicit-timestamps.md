@@ -54,7 +54,7 @@ edits are refused.
 ### Two scales
 
 An ordinary write is stored at its timestamp plus the version lead, and an explicit one at its bare value
-([K1230](bugs/K1230-explicit-timestamp-loses-to-own-write.md), [K1231](bugs/K1231-mixed-batch-loses-explicit-write.md)). A value that is within the lead
+([K1123](bugs/K1123-explicit-timestamp-loses-to-own-write.md), [K1230](bugs/K1230-explicit-timestamp-loses-to-pending-write.md), [K1231](bugs/K1231-mixed-batch-loses-explicit-write.md)). A value that is within the lead
 below a stored `WRITETIME` is ambiguous: from a client's clock it should win, and from an older `WRITETIME` it must lose. These options were only worked through on paper.
 
 | Option | Verdict |

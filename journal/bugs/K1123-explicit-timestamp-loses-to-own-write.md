@@ -14,8 +14,10 @@ A version is the timestamp plus the lead. The acknowledgement waited until the c
 
 ## Fix
 
-The acknowledgement also waits for the lead from the request's arrival, when the client's clock was at least at the timestamp.
+The acknowledgement also waits for the lead from the request's arrival, when the client's clock was at least at the timestamp. The wait extends to the version's
+next whole millisecond, because applications often read their clock in milliseconds (`test_explicit_timestamp_lead.py`).
 
 ## Cost
 
-None where a write's round trip exceeds the lead, as on the reference WAN. Elsewhere a write waits longer by up to its age at the arrival, and by at most the lead.
+None where a write's round trip exceeds the lead, as on the reference WAN. Elsewhere a write waits longer by up to its age at the arrival, at most the lead, plus up to 1 ms.
+The median of sequential inserts on one machine rose from 30.4 to 31.1 ms (one run of 120 each).

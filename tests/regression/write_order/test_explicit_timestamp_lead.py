@@ -1,4 +1,4 @@
-"""K1230, K1231: explicit timestamps from the clock that also stamps the ordinary writes."""
+"""K1123, K1230, K1231: explicit timestamps from the clock that also stamps the ordinary writes."""
 
 import time
 
