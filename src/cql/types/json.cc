@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "base/status_macros.h"
 #include "cql/error.h"
@@ -20,16 +21,29 @@ using OptionalBytes = std::optional<std::string>;
 // A field takes at least four bytes, and a write at most 16 MiB.
 constexpr size_t kMaxFieldCount = size_t{1} << 22;
 
+constexpr int kNumberOverflowErrorId = 406;
+constexpr std::string_view kNumberCharacters = "0123456789+-.eE";
+// It has no more characters than any number above 1.8e308, and the parser passes it on as text.
+constexpr std::string_view kNumberPlaceholder = "0e000";
+
 class TermBuilder final : public nlohmann::json_sax<nlohmann::json> {
  public:
-  explicit TermBuilder(size_t max_term_count) : max_term_count_(max_term_count) {}
+  // `masked_numbers` has the original text of each kNumberPlaceholder.
+  explicit TermBuilder(size_t max_term_count, std::span<const std::string_view> masked_numbers = {})
+      : max_term_count_(max_term_count), masked_numbers_(masked_numbers) {}
 
   bool null() override { return add_term({}); }
   bool boolean(bool value) override { return add_term({TermKind::kBoolean, value ? "true" : "false"}); }
   bool number_integer(int64_t value) override { return add_term({TermKind::kInteger, std::to_string(value)}); }
   bool number_unsigned(uint64_t value) override { return add_term({TermKind::kInteger, std::to_string(value)}); }
-  bool number_float(double /*value*/, const std::string& text) override {
-    return add_term({text.find_first_of(".eE") == std::string::npos ? TermKind::kInteger : TermKind::kFloat, text});
+  bool number_float(double /*value*/, const std::string& token) override {
+    std::string_view text = token;
+    if (!masked_numbers_.empty() && text == kNumberPlaceholder) {
+      text = masked_numbers_.front();
+      masked_numbers_ = masked_numbers_.subspan(1);
+    }
+    const bool is_integer = text.find_first_of(".eE") == std::string_view::npos;
+    return add_term({is_integer ? TermKind::kInteger : TermKind::kFloat, std::string(text)});
   }
   bool string(std::string& text) override { return add_term({TermKind::kString, std::move(text)}); }
   bool key(std::string& text) override { return string(text); }
@@ -42,7 +56,8 @@ class TermBuilder final : public nlohmann::json_sax<nlohmann::json> {
     open_terms_.pop_back();
     return add_term(std::move(term));
   }
-  bool parse_error(size_t offset, const std::string& /*token*/, const nlohmann::json::exception& /*error*/) override {
+  bool parse_error(size_t offset, const std::string& /*token*/, const nlohmann::json::exception& error) override {
+    if (error.id == kNumberOverflowErrorId) overflow_end_offset_ = offset;
     error_ = fmt::format("syntax error at byte {}", offset);
     return false;
   }
@@ -51,6 +66,9 @@ class TermBuilder final : public nlohmann::json_sax<nlohmann::json> {
     if (nlohmann::json::sax_parse(text, this)) return std::move(open_terms_[0].children[0]);
     return make_invalid_error("Could not decode JSON string: {}", error_);
   }
+
+  // Nonzero if build_term stopped after a number that exceeds the range of a double.
+  [[nodiscard]] size_t get_overflow_end_offset() const { return overflow_end_offset_; }
 
  private:
   bool open_term(TermKind kind) {
@@ -67,9 +85,38 @@ class TermBuilder final : public nlohmann::json_sax<nlohmann::json> {
 
   std::vector<Term> open_terms_{1};
   size_t max_term_count_;
+  std::span<const std::string_view> masked_numbers_;
   size_t term_count_ = 0;
+  size_t overflow_end_offset_ = 0;
   std::string error_;
 };
+
+bool exceeds_double_range(std::string_view token) {
+  if (token.size() < kNumberPlaceholder.size()) return false;
+  TermBuilder builder(1);
+  return !builder.build_term(token).ok() && builder.get_overflow_end_offset() == token.size();
+}
+
+// The parser refuses a number that exceeds the range of a double, although a varint or decimal can hold it. Replaces
+// each in `masked_text`, a copy of `text`, with a padded kNumberPlaceholder, and returns the originals.
+std::vector<std::string_view> mask_large_numbers(std::string_view text, std::string& masked_text) {
+  std::vector<std::string_view> numbers;
+  bool is_in_string = false;
+  for (size_t offset = 0; offset < text.size();) {
+    if (is_in_string || kNumberCharacters.find(text[offset]) == std::string_view::npos) {
+      is_in_string ^= text[offset] == '"';
+      offset += text[offset] == '\\' ? 2 : 1;
+      continue;
+    }
+    const std::string_view token = text.substr(offset, text.find_first_not_of(kNumberCharacters, offset) - offset);
+    if (token == kNumberPlaceholder || exceeds_double_range(token)) {
+      numbers.push_back(token);
+      masked_text.replace(offset, token.size(), fmt::format("{:<{}}", kNumberPlaceholder, token.size()));
+    }
+    offset += token.size();
+  }
+  return numbers;
+}
 
 absl::Status make_mismatch_error(const Type& type, const Term& json) {
   return make_invalid_error("Error decoding JSON: Unable to make {} from {}", format_type(type), format_term(json));
@@ -180,7 +227,14 @@ bool append_json_key(std::string& output, const Type& type, const Value& value, 
 }  // namespace
 
 absl::StatusOr<Term> parse_json(std::string_view text, size_t max_term_count) {
-  return TermBuilder(max_term_count).build_term(text);
+  {
+    TermBuilder builder(max_term_count);
+    absl::StatusOr<Term> term = builder.build_term(text);
+    if (builder.get_overflow_end_offset() == 0) return term;
+  }
+  std::string masked_text(text);
+  const std::vector<std::string_view> numbers = mask_large_numbers(text, masked_text);
+  return TermBuilder(max_term_count, numbers).build_term(masked_text);
 }
 
 absl::StatusOr<std::optional<std::string>> convert_json(const Type& type, const Term& json, ConversionRules rules) {

@@ -1,5 +1,6 @@
 #include "cql/types/value.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -134,6 +135,23 @@ TEST(ValueTest, RefusesMalformedValues) {
                                                             {"set<int>", encode_collection(std::vector{one}) + "x"},
                                                             {"tuple<int>", one + "x"}};
   for (const auto& [type, bytes] : cases) EXPECT_FALSE(validate_value(*parse_type(type), bytes).ok()) << type;
+}
+
+// K1202.
+TEST(ValueTest, JsonNumbersMayExceedTheRangeOfADouble) {
+  const std::string digits(1000, '7');
+  const std::string text = fmt::format(R"([{0}, "\" 1e999 \\", [-{0}, 12], {0}.5])", digits);
+  const TypePtr type = parse_type("frozen<tuple<varint, text, list<varint>, decimal>>");
+  const absl::StatusOr<Term> json = parse_json(text);
+  ASSERT_TRUE(json.ok()) << json.status();
+  EXPECT_EQ(format_json(*type, convert_json(*type, *json).value().value()), text);
+
+  const Term numbers = parse_json("[0e000,1e309,0e000,-2E+400]").value();
+  std::vector<std::string> texts;
+  for (const Term& number : numbers.children) texts.push_back(number.text);
+  EXPECT_EQ(texts, (std::vector<std::string>{"0e000", "1e309", "0e000", "-2E+400"}));
+  for (const char* invalid_text : {"[1e999, 01e999]", "[1e999-1]", "[1e999.5]", "[1e999 1e999]", "[1e999, \"\\"})
+    EXPECT_FALSE(parse_json(invalid_text).ok()) << invalid_text;
 }
 
 TEST(ValueTest, NormalizesNestedSets) {
