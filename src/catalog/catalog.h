@@ -66,6 +66,7 @@ struct SchemaEvent {
   std::string keyspace_name;
   uint64_t keyspace_id = 0;  // For the permission check: the name may belong to another tenant by now.
   std::string object_name;   // Empty for a keyspace.
+  bool is_gap = false;       // Stands for events that may be lost. The other fields are then unset.
 };
 
 // Ends a subscription when it is destroyed, which must happen on the catalog's loop.

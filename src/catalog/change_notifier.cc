@@ -6,6 +6,10 @@
 namespace tidemark::catalog {
 namespace {
 
+constexpr size_t kQuorumSize = kReplicaCount / 2 + 1;
+// The replica measures replay_millis from the arrival of the request, which may be the third attempt.
+constexpr Duration kMaxRenewalDuration = kReplicaCount * kNotifyTimeout;
+
 uint32_t convert_to_millis(Duration duration) { return static_cast<uint32_t>(duration / std::chrono::milliseconds(1)); }
 
 Subscription make_subscription(const std::string& partition, ShardId loop_shard_id, Duration lease) {
@@ -22,7 +26,7 @@ void ChangeNotifier::subscribe_cache(const std::string& partition) {
   // Every loop names the same shard, so the node is one subscriber. The lease also covers a table that is read just
   // before its keyspace expires.
   const ShardId shard_id = get_partition_shard(partition);
-  send_subscription(shard_id, make_subscription(partition, shard_id, 2 * environment_.options.max_staleness), 0,
+  send_subscription(shard_id, make_subscription(partition, shard_id, 2 * environment_.options.max_staleness), 0, 1,
                     [](const absl::Status& /*status*/) {});
 }
 
@@ -46,6 +50,8 @@ void ChangeNotifier::renew_watch(const std::string& keyspace_name) {
   subscription.set_is_watcher(true);
   const MonotonicTime now = environment_.scheduler.get_time();
   const std::shared_ptr<MonotonicTime> replay_time = watches_.at(keyspace_name).replay_time;
+  const bool is_first = *replay_time == MonotonicTime::max();
+  const bool has_gap = !is_first && now + kMaxRenewalDuration > *replay_time + kEventRetention;
   if (now > *replay_time) {
     subscription.set_replay_millis(convert_to_millis(std::min(now - *replay_time, kEventRetention)));
   }
@@ -54,31 +60,37 @@ void ChangeNotifier::renew_watch(const std::string& keyspace_name) {
   const auto subscribe_shard = [this, subscription](size_t index, StatusCallback on_done) {
     const std::string& partition = subscription.partition();
     send_subscription(partition.empty() ? static_cast<ShardId>(index) : get_partition_shard(partition), subscription, 0,
-                      std::move(on_done));
+                      kQuorumSize, std::move(on_done));
   };
-  run_steps(shard_count, shard_count, subscribe_shard, [replay_time, now](const absl::Status& status) {
-    // The replica measures replay_millis from the arrival of the next request, which may be the third attempt.
-    if (status.ok()) *replay_time = std::max(*replay_time, now - 3 * kNotifyTimeout);
-  });
+  run_steps(shard_count, shard_count, subscribe_shard,
+            [this, keyspace_name, replay_time, now, is_first, has_gap](const absl::Status& status) {
+              if (status.ok()) {
+                *replay_time = std::max(*replay_time, now - kMaxRenewalDuration);
+                if (has_gap) deliver_event(keyspace_name, {.is_gap = true});
+              } else if (is_first) {
+                // Without a quorum, the listener reads a schema that lacks changes of any age.
+                *replay_time = now - kEventRetention;
+              }
+            });
   environment_.scheduler.schedule_task(kWatchRenewalInterval, [this, keyspace_name] { renew_watch(keyspace_name); });
 }
 
 void ChangeNotifier::send_subscription(ShardId shard_id, const Subscription& subscription, size_t attempt_count,
-                                       StatusCallback on_done) {
+                                       size_t missing_reply_count, StatusCallback on_done) {
   CatalogRequest request;
   *request.mutable_subscribe() = subscription;
   const auto replica = static_cast<RegionIndex>((environment_.region + attempt_count) % kReplicaCount);
   environment_.shard_client.call_replica(
       shard_id, {replica, replication::ServiceId::kCatalog, request.SerializeAsString(), kNotifyTimeout},
-      [this, shard_id, subscription, attempt_count,
+      [this, shard_id, subscription, attempt_count, missing_reply_count,
        on_done = std::move(on_done)](const absl::StatusOr<replication::CallReply>& result) mutable {
-        if (!result.ok() && attempt_count + 1 < kReplicaCount) {
-          return send_subscription(shard_id, subscription, attempt_count + 1, std::move(on_done));
-        }
         if (SubscriptionReply reply; result.ok() && reply.ParseFromString(result->payload)) {
           for (const Notification& notification : reply.recent_events()) handle_event(notification);
+          if (reply.is_truncated()) deliver_event(subscription.partition(), {.is_gap = true});
         }
-        on_done(result.status());
+        if (result.ok() && --missing_reply_count == 0) return on_done(absl::OkStatus());
+        if (attempt_count + 1 == kReplicaCount) return on_done(absl::UnavailableError("too few replicas answered"));
+        send_subscription(shard_id, subscription, attempt_count + 1, missing_reply_count, std::move(on_done));
       });
 }
 

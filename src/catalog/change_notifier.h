@@ -16,8 +16,9 @@
 
 namespace tidemark::catalog {
 
-// Receives change notifications on one event loop. A node subscribes at the nearest replica of a partition's shard;
-// ChangePublisher tells all three replicas.
+// Receives change notifications on one event loop. ChangePublisher tells the replicas of a partition's shard, but may
+// reach only a quorum. A cache, whose entries also expire, subscribes at the nearest one. A watch subscribes at a
+// quorum, and reports a gap if it has lacked one for longer than replicas retain events.
 class ChangeNotifier {
  public:
   ChangeNotifier(const Environment& environment, NodeCache& cache) : environment_(environment), cache_(cache) {}
@@ -35,13 +36,14 @@ class ChangeNotifier {
 
   struct WatchedKeyspace {
     std::vector<std::weak_ptr<Listener>> listeners;
-    // Every event before this time has been delivered, or precedes the watch.
+    // Every event before this time has been delivered, is covered by a gap, or precedes the watch.
     std::shared_ptr<MonotonicTime> replay_time = std::make_shared<MonotonicTime>(MonotonicTime::max());
   };
 
   void renew_watch(const std::string& keyspace_name);
+  // Tries the replicas in turn, until `missing_reply_count` more have answered.
   void send_subscription(ShardId shard_id, const Subscription& subscription, size_t attempt_count,
-                         StatusCallback on_done);
+                         size_t missing_reply_count, StatusCallback on_done);
   // Returns false for a duplicate.
   bool record_event(const Notification& notification);
   void handle_event(const Notification& notification);

@@ -105,9 +105,11 @@ std::string SubscriptionService::add_subscription(ShardId shard_id, NodeId calle
 
   const auto events = recent_events_.find(shard_id);
   if (events == recent_events_.end()) return {};
+  const MonotonicTime replay_time = now - std::chrono::milliseconds(subscription.replay_millis());
   SubscriptionReply reply;
+  reply.set_is_truncated(events->second.size() == kMaxRetainedEventCount && events->second.front().first > replay_time);
   for (const auto& [arrival_time, notification] : events->second) {
-    if (now - arrival_time < std::chrono::milliseconds(subscription.replay_millis()) &&
+    if (arrival_time > replay_time &&
         (subscription.partition().empty() || subscription.partition() == notification.partition())) {
       *reply.add_recent_events() = notification;
     }

@@ -1,6 +1,6 @@
 #include "cql/session/event_publisher.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <algorithm>
 
 #include "cql/error.h"
 #include "cql/protocol/response.h"
@@ -18,11 +18,16 @@ constexpr Duration kSchemaEventInterval = std::chrono::milliseconds(20);
 constexpr Duration kSchemaEventBucketCapacity = 100 * kSchemaEventInterval;
 // Past this, the connection is closed: a driver reads the whole schema when it reconnects.
 constexpr size_t kMaxQueuedEventCount = 2048;
+constexpr size_t kMaxInterruptedKeyspaceCount = 2048;
 constexpr Duration kRoleRetryDelay = std::chrono::seconds(2);
 constexpr Duration kAnnouncementRetryDelay = std::chrono::milliseconds(500);
 
 constexpr std::string_view kStatusEventType = "STATUS_CHANGE";
 constexpr std::string_view kTopologyEventType = "TOPOLOGY_CHANGE";
+
+bool is_visible(const catalog::RoleDescriptor& role, uint64_t keyspace_id) {
+  return has_permission(role, keyspace_id, catalog::PERMISSION_ALL);
+}
 
 }  // namespace
 
@@ -59,9 +64,33 @@ void EventPublisher::update_watches(ClientState& client) {
   }
   subscription->second.watches = std::move(watches);
   const catalog::RolePointer previous_role = std::exchange(subscription->second.watched_role, client.role);
-  if (previous_role != nullptr && previous_role != client.role) {
-    announce_gained_keyspaces(client, previous_role->descriptor);
+  if (previous_role == nullptr || previous_role == client.role) return;
+  if (update_interruptions(client, previous_role->descriptor)) return request_schema_reload(client);
+  announce_gained_keyspaces(client, previous_role->descriptor);
+}
+
+bool EventPublisher::update_interruptions(ClientState& client, const catalog::RoleDescriptor& previous_role) {
+  absl::flat_hash_set<uint64_t>& ids = subscriptions_.at(&client).interrupted_keyspace_ids;
+  const catalog::RoleDescriptor& role = client.role->descriptor;
+  const auto is_gained = [&](const catalog::Grant& grant) { return !is_visible(previous_role, grant.keyspace_id()); };
+  if (std::ranges::any_of(ids, [&](uint64_t id) { return is_visible(role, id); })) return true;
+  if (ids.contains(0) && std::ranges::any_of(role.grants(), is_gained)) return true;
+  if (is_visible(previous_role, 0) && !is_visible(role, 0)) ids.insert(0);
+  for (const catalog::Grant& grant : previous_role.grants()) {
+    if (!is_visible(role, grant.keyspace_id())) ids.insert(grant.keyspace_id());
   }
+  return ids.size() > kMaxInterruptedKeyspaceCount;
+}
+
+void EventPublisher::request_schema_reload(ClientState& client) {
+  if (client.has_failed) return;
+  subscriptions_.at(&client).queued_events.clear();
+  client.has_failed = true;
+  // The frame wakes the connection and its driver. It names a keyspace that every role may see.
+  client.send_frame(
+      kEventStreamId, Opcode::kEvent,
+      encode_schema_event(
+          {.change = catalog::SchemaEvent::Change::kUpdated, .target = Target::kKeyspace, .keyspace_name = "system"}));
 }
 
 void EventPublisher::announce_gained_keyspaces(ClientState& client, const catalog::RoleDescriptor& previous_role) {
@@ -159,15 +188,7 @@ void EventPublisher::announce_object(const Announcement& announcement, Target ta
 void EventPublisher::publish_schema_event(ClientState& client, const catalog::SchemaEvent& event) {
   Subscription& subscription = subscriptions_.at(&client);
   if (client.has_failed) return;
-  if (subscription.queued_events.size() == kMaxQueuedEventCount) {
-    subscription.queued_events.clear();
-    client.has_failed = true;
-    // The frame wakes the connection. The role may have no permission for `event`, so it names a public keyspace.
-    return client.send_frame(kEventStreamId, Opcode::kEvent,
-                             encode_schema_event({.change = catalog::SchemaEvent::Change::kUpdated,
-                                                  .target = Target::kKeyspace,
-                                                  .keyspace_name = "system"}));
-  }
+  if (event.is_gap || subscription.queued_events.size() == kMaxQueuedEventCount) return request_schema_reload(client);
   subscription.queued_events.push_back(event);
   if (subscription.send_timer == nullptr) {
     subscription.send_timer =
@@ -183,11 +204,17 @@ void EventPublisher::send_queued_events(ClientState& client) {
   const catalog::RolePointer* role = &client.role;
   if (client.role->descriptor.role_id() != 0) role = client.loop.catalog.find_role(client.role->descriptor.name());
   if (role == nullptr) return load_role(client);
-  if (!check_role_current(client.role->descriptor, *role).ok()) return events.clear();
+  const bool is_role_current = check_role_current(client.role->descriptor, *role).ok();
 
   const MonotonicTime now = client.loop.scheduler.get_time();
   for (; !events.empty(); events.pop_front()) {
-    if (!has_permission((*role)->descriptor, events.front().keyspace_id, catalog::PERMISSION_ALL)) continue;
+    const uint64_t keyspace_id = events.front().keyspace_id;
+    if (!is_role_current || !is_visible((*role)->descriptor, keyspace_id)) {
+      if (is_visible(client.role->descriptor, keyspace_id)) subscription.interrupted_keyspace_ids.insert(keyspace_id);
+      if (subscription.interrupted_keyspace_ids.size() > kMaxInterruptedKeyspaceCount)
+        return request_schema_reload(client);
+      continue;
+    }
     if (subscription.bucket_full_time > now + kSchemaEventBucketCapacity || client.is_output_backlogged()) {
       return subscription.send_timer->start_timer(kSchemaEventInterval);
     }

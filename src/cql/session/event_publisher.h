@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/status/status.h>
 
 #include <list>
@@ -21,6 +22,7 @@ class ClientState;
 
 // Sends events to the connections of one event loop that registered for them. A connection receives schema events only
 // for keyspaces on which its role has a permission, and at a bounded rate; further events wait in a queue.
+// A connection that may have missed an event of such a keyspace is closed, so that its driver reads the schema again.
 class EventPublisher {
  public:
   // Returns kProtocolError for an unknown event type.
@@ -40,7 +42,9 @@ class EventPublisher {
     bool has_topology_events = false;
     std::map<std::string, catalog::Watch> watches;  // By keyspace name; the empty name stands for all.
     catalog::RolePointer watched_role;              // The revision that `watches` reflects.
-    MonotonicTime bucket_full_time;                 // Of the token bucket for schema events.
+    // The keyspaces that the role has lost, or whose events were withheld. Zero stands for all.
+    absl::flat_hash_set<uint64_t> interrupted_keyspace_ids;
+    MonotonicTime bucket_full_time;  // Of the token bucket for schema events.
     std::list<catalog::SchemaEvent> queued_events;
     std::unique_ptr<Timer> send_timer;  // Runs while queued_events is not empty.
   };
@@ -52,6 +56,11 @@ class EventPublisher {
     std::optional<std::string> keyspace_cursor;  // Set while further keyspaces have to be listed.
     std::optional<std::string> table_cursor;     // Set once only the tables of the last keyspace remain.
   };
+
+  // Records the keyspaces that the role has lost, and returns whether the connection can no longer be brought up to
+  // date.
+  bool update_interruptions(ClientState& client, const catalog::RoleDescriptor& previous_role);
+  void request_schema_reload(ClientState& client);
 
   void announce_gained_keyspaces(ClientState& client, const catalog::RoleDescriptor& previous_role);
   // Runs one catalog read at a time for all connections, which bounds the memory of the listings.

@@ -200,6 +200,61 @@ TEST_F(CacheTest, WatchersReceiveEventsOfTheirKeyspaceUntilTheWatchEnds) {
   EXPECT_EQ(total_count, 5);
 }
 
+// K1200. The watcher is in region 2.
+class IsolatedWatcherTest : public CacheTest {
+ protected:
+  void start_watch() {
+    watch_ = get_catalog(5).watch_keyspace(
+        "shop", [this](const SchemaEvent& event) { events_.push_back(event.is_gap ? "gap" : event.object_name); });
+    get_cluster().run_for(5s);
+  }
+
+  void create_table_during_partition(Duration duration) {
+    get_cluster().get_faults().isolated_region = 2;
+    ASSERT_THAT(create_table(3, "u"), Yields(true));
+    get_cluster().run_for(duration);
+  }
+
+  std::vector<std::string> heal_partition() {
+    EXPECT_THAT(events_, testing::IsEmpty());
+    get_cluster().get_faults().isolated_region.reset();
+    get_cluster().run_for(1min);
+    return events_;
+  }
+
+  std::vector<std::string> events_;
+  Watch watch_;
+};
+
+TEST_F(IsolatedWatcherTest, GetsRetainedEventsFromOtherRegions) {
+  start_watch();
+  create_table_during_partition(4min);
+  EXPECT_THAT(heal_partition(), testing::ElementsAre("u"));
+}
+
+TEST_F(IsolatedWatcherTest, GetsGapForExpiredEvents) {
+  start_watch();
+  create_table_during_partition(6min);
+  EXPECT_THAT(heal_partition(), testing::ElementsAre("gap"));
+}
+
+TEST_F(IsolatedWatcherTest, GetsGapForEventsBeforeItsStart) {
+  create_table_during_partition(6min);
+  start_watch();
+  EXPECT_THAT(heal_partition(), testing::ElementsAre("gap"));
+}
+
+TEST_F(IsolatedWatcherTest, GetsGapForEvictedEvents) {
+  start_watch();
+  create_table_during_partition(0s);
+  for (int index = 0; index < 2100; ++index) {
+    start_change(3, &Catalog::create_table, make_table(std::to_string(index)), Conditional::kNo);
+    get_cluster().run_for(50ms);
+  }
+  get_cluster().run_for(70s);
+  EXPECT_THAT(heal_partition(), testing::Contains("gap"));
+}
+
 class SmallCacheTest : public CacheTest {
  protected:
   SmallCacheTest() : CacheTest({.max_cache_bytes = 4000}) {}

@@ -264,6 +264,8 @@ Duration FakeCluster::draw_delay(size_t from_index, size_t to_index) {
 }
 
 void FakeCluster::send_task(size_t from_index, size_t to_index, Callback<Node&> task) {
+  if ((from_index % kReplicaCount == faults_.isolated_region) != (to_index % kReplicaCount == faults_.isolated_region))
+    return;
   if (simulator_.draw_chance(faults_.loss_probability)) return;
   schedule_task(draw_delay(from_index, to_index), [this, to_index, task = std::move(task)]() mutable {
     if (nodes_[to_index] != nullptr) task(*nodes_[to_index]);

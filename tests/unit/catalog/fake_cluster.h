@@ -19,9 +19,10 @@ struct Faults {
   double duplicate_probability = 0;
   Duration max_jitter{};
   bool drops_notifications = false;
-  std::optional<ShardId> unavailable_shard;   // Refuses writes.
-  std::vector<uint64_t> pending_table_ids;    // Node 2 is deciding conditional writes to these.
-  std::optional<RegionIndex> lagging_region;  // Its replica applies each write 10 s late.
+  std::optional<RegionIndex> isolated_region;  // Its nodes exchange no calls or notifications with the others.
+  std::optional<ShardId> unavailable_shard;    // Refuses writes.
+  std::vector<uint64_t> pending_table_ids;     // Node 2 is deciding conditional writes to these.
+  std::optional<RegionIndex> lagging_region;   // Its replica applies each write 10 s late.
   // Returns whether to drop a Paxos request for the replica in a region.
   std::function<bool(RegionIndex, const PaxosRequest&)> drops_request;
 };

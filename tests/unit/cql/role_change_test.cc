@@ -54,6 +54,38 @@ class RoleChangeTest : public testing::Test, public SessionHarness {
     run_change([&](auto on_done) { catalog_.revoke_permissions("tenant", role_.grants(grant_index), on_done); });
   }
 
+  void grant_permissions(int grant_index) {
+    run_change([&](auto on_done) { catalog_.grant_permissions("tenant", role_.grants(grant_index), on_done); });
+  }
+
+  void set_login(bool can_login) {
+    const auto edit_role = [can_login](catalog::RoleDescriptor& role) {
+      role.set_can_login(can_login);
+      return absl::OkStatus();
+    };
+    run_change([&](auto on_done) { catalog_.alter_role("tenant", edit_role, on_done); });
+  }
+
+  void register_for_schema_events() {
+    std::string event_types;
+    append_string_list(event_types, {"SCHEMA_CHANGE"});
+    ASSERT_EQ(run_request(tenant_, Opcode::kRegister, event_types).opcode, Opcode::kReady);
+  }
+
+  void drop_heavy_table() {
+    ASSERT_EQ(run_request(*open_session(), Opcode::kQuery, encode_query_body("DROP TABLE heavy.items")).opcode,
+              Opcode::kResult);
+    cluster.run_for(5s);
+  }
+
+  // Returns whether the connection is closed afterwards.
+  bool send_heartbeat() {
+    tenant_.receive_bytes(encode_request(1, Opcode::kOptions, ""));
+    cluster.run_for(5s);
+    take_frames(tenant_);
+    return tenant_.is_finished();
+  }
+
   TestFrame run_select() { return run_request(tenant_, Opcode::kQuery, encode_query_body(kSelectText)); }
 
   catalog::Catalog& catalog_ = cluster.get_catalog(3);
@@ -123,10 +155,39 @@ TEST_F(RoleChangeTest, FirstRequestAfterAChangeNamesTheNewRevision) {
   EXPECT_EQ(first_guards, read_guards());
 }
 
+// K1201, like the next two.
+TEST_F(RoleChangeTest, EventConnectionClosesAfterSuspensionWithEvents) {
+  register_for_schema_events();
+  set_login(false);
+  set_login(true);
+  ASSERT_FALSE(send_heartbeat());
+  set_login(false);
+  drop_heavy_table();
+  set_login(true);
+  EXPECT_TRUE(send_heartbeat());
+}
+
+TEST_F(RoleChangeTest, EventConnectionClosesAfterUnnoticedRevocationWithEvents) {
+  register_for_schema_events();
+  revoke_permissions(0);
+  drop_heavy_table();
+  EXPECT_THAT(take_frames(tenant_), testing::IsEmpty());
+  grant_permissions(0);
+  EXPECT_TRUE(send_heartbeat());
+}
+
+// CREATED events would not remove the dropped table from the driver's metadata.
+TEST_F(RoleChangeTest, EventConnectionClosesWhenItsRoleRegainsAKeyspace) {
+  register_for_schema_events();
+  revoke_permissions(0);
+  ASSERT_FALSE(send_heartbeat());
+  drop_heavy_table();
+  grant_permissions(0);
+  EXPECT_TRUE(send_heartbeat());
+}
+
 TEST_F(RoleChangeTest, EventQueueOverflowRevealsNoRevokedKeyspace) {
-  std::string event_types;
-  append_string_list(event_types, {"SCHEMA_CHANGE"});
-  ASSERT_EQ(run_request(tenant_, Opcode::kRegister, event_types).opcode, Opcode::kReady);
+  register_for_schema_events();
 
   // Unread output keeps the permitted event at the head of the queue, so the later events are not yet filtered.
   while (tenant_.is_accepting_input()) tenant_.receive_bytes(encode_request(1, Opcode::kOptions, ""));
