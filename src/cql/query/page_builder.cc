@@ -72,6 +72,10 @@ bool PageBuilder::returns_every_row() const { return !is_grouped() && select_.re
 uint32_t PageBuilder::get_read_row_limit() const {
   if (!returns_every_row()) return kFilteredReadRowCount;
   if (select_.sorts_partitions) return limit_;
+  return get_missing_row_count();
+}
+
+uint32_t PageBuilder::get_missing_row_count() const {
   return std::min(page_size_ - row_count_, static_cast<uint32_t>(limit_ - state_.returned_count));
 }
 

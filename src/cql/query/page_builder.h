@@ -60,6 +60,9 @@ class PageBuilder {
     if (page_size_ != kUnlimited && is_grouped()) page_size_ = row_count_ + 1;
   }
   [[nodiscard]] bool has_rows() const { return row_count_ > 0; }
+  [[nodiscard]] uint32_t get_row_count() const { return row_count_; }
+  // How many more result rows complete the page.
+  [[nodiscard]] uint32_t get_missing_row_count() const;
   [[nodiscard]] bool has_stale_schema(bool ignores_unknown_attributes) const {
     return row_.has_unknown_field() ||
            (select_.is_wildcard && !ignores_unknown_attributes && row_.has_unknown_attribute());

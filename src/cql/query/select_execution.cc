@@ -119,8 +119,7 @@ class SelectExecution final : public Execution {
         read_count = 1;
       } else if (progress == Progress::kNextSource) {
         if (source_index_ == sources_.get_count()) co_return Progress::kSourcesExhausted;
-        read_count =
-            estimates_shard_count() ? estimate_shard_count() : results_.size() * (looks_up_all_shards() ? 32 : 8);
+        read_count = choose_next_read_count();
         if (try_end_early()) co_return Progress::kPageFull;
       } else {
         co_return progress;
@@ -590,6 +589,17 @@ class SelectExecution final : public Execution {
                                     static_cast<double>(skipped_token_count) / kTokensPerShard;
     const double rows_per_shard = static_cast<double>(consumed_row_count_ + 1) / std::max(read_shard_count, 1e-9);
     return 1 + static_cast<size_t>(builder_->get_read_row_limit() / rows_per_shard);
+  }
+
+  [[nodiscard]] size_t choose_next_read_count() const {
+    if (estimates_shard_count()) return estimate_shard_count();
+    if (!looks_up_all_shards()) return results_.size() * 8;
+    const size_t max_count = results_.size() * 32;
+    if (!builder_->can_end_early() || !builder_->has_rows()) return max_count;
+    // Twice the shards that fill the page at the density of matches so far, because a further round costs more.
+    const size_t read_shard_count = source_index_ - first_source_index_;
+    return std::min(max_count,
+                    1 + 2 * read_shard_count * builder_->get_missing_row_count() / builder_->get_row_count());
   }
 
   [[nodiscard]] bool has_exceeded_page_duration() const {

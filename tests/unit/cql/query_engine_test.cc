@@ -72,6 +72,19 @@ TEST_F(QueryEngineTest, ScanWithLimitReadsOnlyTheShardsThatItNeeds) {
   EXPECT_LE(read_count, 40);
 }
 
+// F18. Reading all shards made the first page outlast the drivers' speculation delay.
+TEST_F(QueryEngineTest, IndexLookupReadsFewMoreShardsThanFillItsPage) {
+  indexed_column = "status";
+  define_table("parcels", {"key id int", "status int"}, {1001, 1});
+  // About 20 matches in each shard.
+  for (int id = 0; id < 5120; ++id)
+    run_write("INSERT INTO parcels (id, status) VALUES (" + std::to_string(id) + ", 1)");
+  read_count = 0;
+  EXPECT_EQ(read_all_rows("SELECT id FROM parcels WHERE status = 1 LIMIT 400", 1000).size(), 400);
+  EXPECT_LE(read_count, 50);
+  EXPECT_EQ(read_all_rows("SELECT id FROM parcels WHERE status = 1", 400).size(), 5120);
+}
+
 TEST_F(QueryEngineTest, ReportsRefusalOnlyIfNoPartitionWasWritten) {
   forced_results = {{Outcome::kUnavailable}, {Outcome::kUnavailable}};
   EXPECT_THAT(execute_text("DELETE FROM t WHERE k IN (2, 3)"), FailsWith(ErrorCode::kUnavailable));

@@ -92,6 +92,12 @@ void QueryHarness::define_table(const std::string& name, const std::vector<std::
   table.set_store_format(store_name.format);
   table.mutable_options()->set_keeps_tombstones(keeps_tombstones);
   for (const std::string& column : columns) add_attribute(table, column);
+  if (!indexed_column.empty()) {
+    catalog::IndexDescriptor& index = *table.add_indexes();
+    index.set_name("test_index");
+    index.set_attribute_name(indexed_column);
+    index.set_definition("unknown to the store");
+  }
   const auto keyspace = std::make_shared<catalog::CachedKeyspace>();
   keyspace->descriptor = keyspace_;
   const auto cached = std::make_shared<catalog::CachedTable>();

@@ -127,6 +127,7 @@ class QueryHarness : public Scheduler,
   bool is_request_retry = false;            // See RequestStart::is_retry.
   ClockMicros generation_start_micros = 0;  // Of the tables that are defined next.
   bool keeps_tombstones = false;            // Likewise.
+  std::string indexed_column;               // Likewise. The index has no entries, so each shard is scanned.
   Duration read_delay{};                    // Zero answers inside the call.
   // The results of the next reads and writes. Any but kSuccess leaves the store unchanged.
   std::deque<replication::WriteResult> forced_results;

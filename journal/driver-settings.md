@@ -1,0 +1,1 @@
+# Recommended driver settings
