@@ -16,7 +16,8 @@ fetched, and its paging state. The manual recommended speculation for all reads,
 ## Fix
 
 `read_rows` makes one request per page, and takes the rows and the paging state from the same answer. It alone marks a `SELECT` as idempotent.
-[Driver settings](../driver-settings.md) has the options, also those on the server.
+The slow pages came from a look-up that read all shards for each page; it now estimates how many it needs (`QueryEngineTest.IndexLookupReadsFewMoreShardsThanFillItsPage`).
+[Driver settings](../driver-settings.md) has the options and measurements.
 
 ## Cost
 
