@@ -229,3 +229,55 @@ from inside a coroutine; six bugs had been reported as not caught for that reaso
 `test_row_without_an_intact_copy_is_refused_until_the_operator_accepts_its_loss` failed once, because its damaged row survived `repair --accept-loss`. The test had flushed
 within 0.5 s of its last write, so the flushed checkpoint could precede that row, and the restart replayed it from the log. In a directed run the last row survived, with its
 right value, in one of three trials without a delay, and in none of three after 1.5 s. `write_table_files` now waits that long. No assertion changed.
+
+## Release 0.7
+
+A reviewer (a model) that wrote none of the changes read the modified tests from `e0997a60` to `f7bb3d2b`, and the changes of `docs/guarantees.md` since release 0.6.
+Of the 19 deleted files it checked only that each belongs to a [reverted feature](reverted-features.md). It built nothing and ran no test, so no restoring change below has been tried.
+Line numbers are those of `f7bb3d2b`.
+
+### Tests of release 0.7
+
+| Row | Test | Verdict | What escapes, or why nothing does | Restoring change |
+| --- | --- | --- | --- | --- |
+| 1 | `audit/checks/archives.py:16` | **Weaker** | One kill, power cut or clock step anywhere in a trial excuses every final restore that is refused as "ambiguous". Most trials have one, so a program that refuses all times passes. | Excuse only a time near such a fault: within 15 s plus the size of its step. |
+| 2 | `support/pending_intents.py:53`, for three tests of batch recovery | **Weaker** | Release 0.6 runs from the heal until after its finalization, and then all nodes restart. It transfers the intents, and can recover the batches before 0.7 starts. Nothing asserts that any remain, so K241 can return unnoticed. | After the upgrade, assert that at most a few of the batches' rows exist. |
+| 3 | `test_batch_is_atomic_without_origin_of_late_intent`, deleted | **Weaker** | Its 22 s of isolation now end in a seal. But an intent can still replicate late, and its origin can then fail before or during the recovery (K41). `PendingIntentOfPresentOriginHoldsClosedTimestamps` has no crash, and the remaining cluster test passes without any row. K41's entry still names the deleted test. | Add a case of that scripted test with parts in two shards, which crashes node 1 once the intents have replicated. |
+| 4 | `test_column_that_release_0_5_added_is_not_reused`, deleted | **Weaker** | It tested a column without a definition copy, "like a coordinator that fails". Such columns still exist in 0.7, as `docs/upgrade.md` says. No other test was found in which `recover` must not give their values to a new column (RECOVER.5). | Restore it with `start_old_cluster` in format 4, and upgrade before the recovery while the lagging node stays down. |
+| 5 | `reservation_test.cc:108`, `expect_shipping_after_release` | **Weaker** | The lease ends 400 ms after the release, and the test waits 10 s. Both callers pass if the release is ignored. | Release earlier, and require the result before `kReservationLease`, as line 227 does. |
+| 6 | `ReleaseReachesAcceptorAfterPartition`, `reservation_test.cc:169`, unchanged | **Weaker** | The lease of 1.2 s ends before the heal, so a release that is never resent passes. The two tests of abandoned reservations also pass by the lease alone. | Assert that the acceptors' entries are gone, or use a reader's reservation, as line 230 does. |
+| 7 | `cql/promises.cc:150`, `spares_index_error` | **Weaker** | The early `return` also exempts an update by index that was acknowledged before. That update can remove an element's TTL, so a wrong index error after the old expiry passes. | Make `!spares_index_error` part of the condition and return `true`, so that line 152 applies. |
+| 8 | `backlog_test.cc:116`, `min_eviction_delay = 1h` | **Weaker** | Real nodes evict after 20 s, and these outages last 30 s or more. K300's limit of 10 s now covers only catch-up; the rebuild's test permits 30 s. Padding counts towards an eviction, so `PaddingDoesNotCountTowardsTheCap` holds only with this setting. | Use 10 s in `absent_replica_test.cc:335`, and add a case of the padding test with the default delay. |
+| 9 | `FencedPartTest` (`batch_writer_test.cc:91`), `DrainTest` (`delayed_change_test.cc:241`) | **Weaker** | They now run only in format 6. Format 5 takes other branches, which every upgrade runs: no movable part, and no survey before the search. | Run both in each format, with the expectations of format 5. |
+| 10 | `test_delete_of_lagging_client.py:62` | **Weaker** | K295's expected failure now always has a history. A fix that needs one would pass it, although the reported schedule has none. | Make the history a parameter. |
+| 11 | `ArchiverTest.TimesAreThoseOfTheWallClocks`, replaced | Weaker, by design | A time just after a step of 5 s was restored, and is now refused (F28). The successors are stricter elsewhere. | None, if the refusal of up to 15 s beside a step is accepted. |
+| 12 | `cql` model: `may_be_refused`, `may_outrank`, `must_lose_to` | As strict | They need equal or mixed timestamps on one connection, which only the new features send; `equal_calls` waits for the earlier call. For those features, a timed-out write that takes effect may precede an earlier one without a timestamp. | |
+| 13 | `cql` model: `is_delaying_ttl_change`, `may_lack_ttl` | As strict | They need the new changes of the default TTL. They are broad there: any connection of the client excuses the timeout, and a timed-out write may take any later default, which is F7. | |
+| 14 | `cql` model: refutations, list removals, TTL starts, static columns, retries, old `SERIAL` reads | Stricter | New draws change the run of every seed. | |
+| 15 | `ReaderWaitsForLowerReservation`, `WritePassesBarrierOfRoundThatAppliedNothing` | As strict | The removed timeout was F67, and the wait now has an upper limit. | |
+| 16 | `SnapshotTest` with `min_eviction_delay = 1h`, `StrongReadSucceedsAfterSecondCrashOfOrigin`, `BurstTest`, the `damage` and `outage` scenarios | As strict | Set-up or moved code. The limits and assertions are the same. | |
+| 17 | `test_backup_releases.py`, `test_golden_data.py`, `test_old_formats.py`, `test_planted_format_bugs.py`, `test_literal_conversions.py`, `upgrade_scenario.py`, and the other ports to release 0.6 | As strict or stricter | The golden test repeats a `TRUNCATE` after `Unavailable`, and still requires `Unauthorized`. | |
+| 18 | `disk_faults.cc`, `archive_trial.py`, raw admin requests, `session_test.cc`, `lease_test.cc`, and the other fixtures | As strict | A bad block still fails the read that starts in its page. An archive replaces the feed as the proof of progress in an outage. | |
+| 19 | `planted_bugs.py` | As strict, not run | The bug in `reservation_client.cc` moved from format 4 to a scenario with faults, which may not catch it. | |
+| 20 | The feed, S3, `usage`, diagnosis, tracing, `erase` and DNS names, with their parts of the audit, the status page and the unit tests | No longer applicable | Reverted features. 14 modified files equal those of release 0.6 again. | |
+| 21 | `Format4AbsentReplicaTest`, `Format4BarrierTest`, `ReportsNoSealBeforeFormat5`, the refusals "needs format 5", and the cases of format 4 for racks, quotas, purging and clocks | No longer applicable | Release 0.7 never runs in format 4. | |
+
+### Promises of release 0.7
+
+| Line of `docs/guarantees.md` | Change | Verdict | Restoring change |
+| --- | --- | --- | --- |
+| 122 | δ is 1.5 s more for a superuser's restriction of a role (F23) | **Weaker** than P3.9 (200 ms) and P9.1 (250 ms): a delayed `REVOKE` undoes an acknowledged later `GRANT`. `docs/catalog.md:60` now also states 1.5 s for an `ALTER` beside a `DROP`, which this line omits. | Keep the priority of the superuser's proposal, and refuse it after 200 ms again; or list the difference as an open bug. |
+| 22 | "Every node runs this release" became "No upgrade is under way" | **Wider assumption**: it now covers a cluster that runs only 0.7 and is not finalized. The linked table lists only delays and load, and omits F76 (TTL.1) and K930 (PITR.1). | Restore the old row, and name those two as known issues of format 5. |
+| 122 | 250 ms became 200 ms | Stricter, but the remainder of K6 takes up to 1.2 s. | |
+| 170 | The miss of P14 is now "48 writes failed in the first 2 s" | The promise is the same. The source also says that 455 failed in all. | Add that figure. |
+| 183 | Conditional writes no longer need a finalization | As strict: format 5 is the oldest. | |
+| 15, 18, 20, 71 | Links | No change. | |
+
+### Proofs of impossibility
+
+| Bug | Does it hold for the reported schedule? | The fix that remains possible |
+| --- | --- | --- |
+| [K295](bugs/K295-delete-of-lagging-client-is-undone.md) | **No.** It holds if the insert has reached no living node and no write may fail (DRIVER.2), also with a history. In the reported schedule, a cut-off replica has logged the insert. The state should be "open". | A late write waits for all three replicas, or for a seal of the silent one's stream. That costs latency and no errors, and the entry rejects it only for its cost. |
+| [K63](bugs/K63-attempt-without-its-timestamp.md) | **Yes**, for both cases of its test: the attempt has the bytes and the arrival of a new call. | A setting that refuses writes without a timestamp would remove the first case. A new timestamp can be prevented only in the client, as the recommended settings do. |
+| [K383](bugs/K383-restore-returns-access.md) | Not needed: the reported restore into the same cluster is fixed. The limit shows only that a new cluster cannot know of a withdrawal, not that it must return the access (BACKUP.14). | Withhold another cluster's roles and grants unless the operator passes a flag. The entry rejects that as a default for its inconvenience. |
+| [K58](bugs/K58-serial-read-does-not-settle.md) | Not needed: the reported schedule is fixed. **It does not hold for the remainder's test**, whose write a node already holds. For a delayed write, it assumes that the read answers before that write's timestamp. | Date a held write by its arrival. Or let a `SERIAL` read wait for the largest accepted lead, 1 s, and take its start then; only a clock that is further ahead remains. |
