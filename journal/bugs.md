@@ -1,7 +1,7 @@
 # Bugs
 
 Each file has the symptom, the cause, the fix with its failed attempts, and the cost. K1 to K120 were found on release 0.4.
-An open bug is also among the [known issues](../docs/known-issues.md), and an impossible one among the [assumptions and promises](../docs/guarantees.md).
+A bug that is not wholly fixed is also among the [known issues](../README.md#known-issues). F1 to F76 and L1 to L42 were found on release 0.6.
 
 | Id | Bug | State | Test |
 | --- | --- | --- | --- |
