@@ -14,6 +14,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Runs on separate machines](separate-machines.md)
 - [The second run on 300 machines](large-cluster.md)
 - [A node with 25 times its memory in data](large-node.md)
+- [The features that release 0.7 leaves out](reverted-features.md)
 
 ## Write order and clocks
 
@@ -26,6 +27,8 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [One removal time for TRUNCATE and DROP](removal-time.md)
 - [Round trips of schema statements](schema-round-trips.md)
 - [USING TIMESTAMP: purging waits, and origins check nothing](explicit-timestamps.md)
+- [The order of one connection's writes](connection-order.md)
+- [Mutations that do not depend on their attempt](attempt-independent-mutations.md)
 
 ## Replication
 
@@ -38,6 +41,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Rebuilding at the speed of the disk or the network](snapshot-speed.md)
 - [Rebuilds, old disks and moves](replication-rebuild-and-moves.md)
 - [When a replica votes, and when a copy is deleted](replica-recovery.md)
+- [What an evicted copy may still do](evicted-copies.md)
 
 ## Latency and failover
 
@@ -90,6 +94,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Regions take turns in a contended conditional write](conditional-fairness.md)
 - [Reservations: slow plain writes beside conditional writes](reservations.md)
 - [Logged batches across partitions](logged-batches.md)
+- [One check of conditions](one-check-of-conditions.md)
 
 ## Schemas
 
@@ -100,6 +105,10 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [ALTER TYPE: validating every use of the type](type-changes.md)
 - [Bound user type values that lack fields](incomplete-user-type-values.md)
 - [Prepared statement ids](prepared-statement-ids.md)
+- [Finishing a decided change without its coordinator](pending-steps.md)
+- [Authority in role statements](role-authority.md)
+- [Unique index names](index-name-claims.md)
+- [Published records back the catalog's votes](lost-votes.md)
 
 ## CQL features
 
@@ -110,6 +119,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [One snapshot for the reads of a large partition](read-snapshots.md)
 - [Decimal scales in keys, and several operations on one list](decimal-keys-and-list-updates.md)
 - [Routing to an added node](driver-routing.md)
+- [Recommended driver settings](driver-settings.md)
 
 ## Storage
 
@@ -144,6 +154,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Erasing deleted data](erasure.md)
 - [DNS names](dns-names.md)
 - [Importing from Cassandra while applications write](online-import.md)
+- [Formats of tools](tool-formats.md)
 
 ## Testing
 

@@ -1,6 +1,6 @@
 # F29: Imported cells beat writes with small `USING TIMESTAMP` values
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester (a model)
 - **Test:** `tests/regression/imports/test_import_beside_small_timestamps.py`
 

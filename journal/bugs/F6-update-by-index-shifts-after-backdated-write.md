@@ -1,6 +1,6 @@
 # F6: One update by index overwrites two elements after a write USING TIMESTAMP
 
-- **State:** fixed; one schedule remains possible by reading
+- **State:** partly fixed; one schedule remains possible by reading
 - **Found by:** a tester (a model), for prepends; the deletions and assignments by reading
 - **Test:** `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend`, `BackdatedDeletionTest`
 

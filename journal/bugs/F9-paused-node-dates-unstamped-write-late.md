@@ -1,6 +1,6 @@
 # F9: A write without a timestamp is dated by a later request's arrival
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester (a model)
 - **Test:** `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.UncertainArrivalMakesOnlyUnstampedRequestLate`
 

@@ -1,6 +1,6 @@
 # K295: A delayed insert undoes the later delete of a client whose clock is behind
 
-- **State:** impossible
+- **State:** open
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/write_order/test_delete_of_lagging_client.py`
 
@@ -41,7 +41,7 @@ It showed in 4 of 4 trials, in 0 of 4 with a correct clock, and in 0 of 4 on rel
 Seed 1490 of the `driver` simulation failed in the same way on `be1ea84`, as the only one of the first 2,000. With forced lags, 2 of 256 seeds
 failed without a fault.
 
-## Why no fix exists
+## Why no fix covers every schedule
 
 Two promises conflict. By P1.6, no request fails beside a failed node, given speculative attempts and correct clocks. P9.1 would order
 writes by their starts, whatever their clients' clocks. Node 1 is dead in both executions, and node 0 receives everything. The delete is X's first
@@ -68,7 +68,8 @@ bound it by 8 s, and a write that was acknowledged before the other arrived neve
 
 The schedule under Symptom, in which a cut-off replica has logged the insert, could be removed by itself: each late write would wait for
 all three replicas, or for a seal of the silent one's stream. That would delay every speculative attempt, and an application would
-gain no guarantee, since it cannot tell where its insert was delayed.
+gain no guarantee, since it cannot tell where its insert was delayed. A reviewer (a model) therefore rejected this proof for the reported schedule, and that
+fix is left to try.
 
 ## In the black-box fault test
 

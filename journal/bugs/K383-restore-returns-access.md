@@ -1,6 +1,6 @@
 # K383: A restore returns access to a revoked or dropped role
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of release 0.5
 - **Test:** `tests/regression/backup/test_restore_of_withdrawn_access.py`
 

@@ -1,6 +1,6 @@
 # K58: A SERIAL read does not settle a write that timed out at the client
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of request histories
 - **Test:** `tests/regression/conditional_writes/test_conditional_order.py::test_serial_read_settles_a_write_at_a_paused_coordinator`
 
