@@ -28,6 +28,8 @@ does. The test of the product passes with the fix.
 
 `sum` and `avg` start at a zero of scale 0, as in Cassandra. Before, the sum of 1E+2 and 2E+2 was 3E+2, and their mean was rounded to 2E+2.
 
+A batch that deletes a list and updates it by index was reported to get `Invalid`. In 72 such batches, every result and error equaled that of Cassandra 5.
+
 ## Failed attempt
 
 A running mean with each increment rounded half to even, as in Cassandra's `AggregateFcts`, passed the test of `avg`, but was undone as worse

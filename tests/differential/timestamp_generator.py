@@ -20,9 +20,6 @@ class TimestampGenerator(StatementGenerator):
         return replace(column, is_frozen=True) if column.kind == "list" else column
 
     def draw_selector(self, column: Column, is_aggregate: bool) -> str:
-        # Cassandra's sum of only 1E+2 is 100, which has another scale.
-        if is_aggregate and column.kind == "decimal":
-            return f"max({column.name})"
         if is_aggregate or self.draw_chance(0.3):
             return super().draw_selector(column, is_aggregate)
         return f"maxwritetime({column.name})"
