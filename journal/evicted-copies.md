@@ -32,6 +32,27 @@ A block that goes bad on both peers between that read and the rebuild is still l
 
 An automatic repair from the kept copy would undelete rows, so it needs `--accept-loss`. Paxos state is merged without an acceptance, and so never from such a copy.
 
+## What the kept copy may supply
+
+The first version excluded only the Paxos stores, on the wrong guess that the other system records are as harmless to restore as rows
+([K1250](bugs/K1250-accepted-loss-restores-system-records.md), [K1251](bugs/K1251-accepted-loss-restores-dropped-store.md)).
+
+| Option | Result |
+| --- | --- |
+| Reconcile the catalog after the merge, as `recover` does | It keeps more schema. But a dropped role logs in until the reconciliation, and each kind of system record needs its own rule. |
+| Restore a lost fence from the lifecycle journal | A replica that replaces the range from a repaired peer would lack the fence, so the digests would differ. |
+| **Supply only user stores that the receiver's journal does not record as dropped** | Chosen. Schema and roles that both peers have lost stay lost, as in release 0.6. |
+
+## Beside peers of release 0.6
+
+See [K1252](bugs/K1252-evicted-source-outranks-eviction-on-old-peers.md).
+
+| Option | Result |
+| --- | --- |
+| Become outdated if a snapshot's purge horizon is above the own closed timestamp | The copy would answer reads until then. |
+| Announce the previous move count until the peers have reported | After two moves in place, that count may be unannounced too. |
+| **Omit the own holder until the recipient has just reported no eviction** | Chosen. Release 0.6 adopts a joined holder only from that list, and keeps sending statuses to an evicted node. |
+
 ## Voided entries
 
 Cutting the reported vector in the planner fixes only the plan: the copy would still become conflicting afterwards, and a merge would apply the entries.

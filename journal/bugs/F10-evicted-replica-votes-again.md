@@ -19,4 +19,4 @@ agrees. A move's target no longer takes an eviction for an earlier holder than t
 
 ## Cost
 
-None. A replica of release 0.6 still prefers the source until it hears from an upgraded peer.
+None. A replica of release 0.6 still prefers the source; see [K1252](K1252-evicted-source-outranks-eviction-on-old-peers.md).

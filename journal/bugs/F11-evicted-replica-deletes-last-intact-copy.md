@@ -15,7 +15,7 @@ The deletion compared only vectors. The rebuild, which finds damage, starts afte
 ## Fix
 
 An outdated copy is deleted only once a covering replica has read the whole shard: its successor, or a peer on request (`IntegrityCheck`). That also finds
-damage that nobody knew of, and covers old disks. `repair --accept-loss` merges the range from the outdated copy. See [evicted-copies.md](../evicted-copies.md).
+damage that nobody knew of, and covers old disks. `repair --accept-loss` merges the range's rows from the outdated copy ([K1250](K1250-accepted-loss-restores-system-records.md)). See [evicted-copies.md](../evicted-copies.md).
 
 ## Cost
 

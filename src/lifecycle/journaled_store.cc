@@ -31,6 +31,11 @@ void JournaledStore::settle_intents(const std::vector<ShardId>& shard_ids) {
   }
 }
 
+bool JournaledStore::is_store_dropped(ShardId shard_id, const StoreName& store_name) const {
+  const StoreState state = journal_.get_state(store_name);
+  return (state.drop_intent_shards | state.reclaimed_shards)[to_underlying(shard_id)];
+}
+
 ApplyResult JournaledStore::apply_mutation(ShardId shard_id, std::string_view mutation) {
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
   if (header && is_system_store(header->store_name)) {

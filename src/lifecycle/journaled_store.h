@@ -25,6 +25,9 @@ class JournaledStore final : public storage::StoreHandle {
   // Finishes the unfinished drops in `shard_ids`, and all unfinished creations. Idempotent.
   void settle_intents(const std::vector<ShardId>& shard_ids);
 
+  // Whether the journal records the store's drop in the shard, even if damage has since destroyed the fence.
+  [[nodiscard]] bool is_store_dropped(ShardId shard_id, const StoreName& store_name) const;
+
   // Notifies `observer` for as long as it exists.
   void add_observer(std::weak_ptr<StoreObserver> observer) { observers_.push_back(std::move(observer)); }
 

@@ -85,7 +85,9 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
            .find_replica_status = [this](ShardId shard_id) { return shard_host->find_replica_status(shard_id); },
            .read_clock = [&clock = shared.clock] { return clock.read_clock(); },
            .is_store_explained = [&directory = shared.data_directory](
-                                     const StoreName& store_name) { return directory.is_store_explained(store_name); }},
+                                     const StoreName& store_name) { return directory.is_store_explained(store_name); },
+           .is_store_dropped = std::bind_front(&lifecycle::JournaledStore::is_store_dropped,
+                                               &shared.data_directory.get_replica_store(loop_index))},
           get_local_region(shared, record),
           // One range per second for the whole node.
           {.pass_interval = shared.config.scrub_interval,

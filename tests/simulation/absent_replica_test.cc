@@ -2,11 +2,14 @@
 #include <gmock/gmock.h>
 
 #include "batch/intent.h"
+#include "replication/messages.h"
 #include "simulation/recovery_operator.h"
 #include "simulation/repair_services.h"
 #include "simulation/seal_workload.h"
 #include "simulation/serial_cluster.h"
 #include "simulation/slow_faults.h"
+#include "storage/rows/record_pieces.h"
+#include "storage/rows/snapshot_chunk.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -62,6 +65,23 @@ class AbsentReplicaTest : public SerialCluster {
   void pass_log_cap() {
     for (int index = 0; index < 12; ++index)
       ASSERT_EQ(write_value(1, "filler", std::string(kLogCapBytes / 10, 'x')).outcome, Outcome::kSuccess);
+  }
+
+  void evict_source_of_unannounced_move() {
+    ASSERT_EQ(write_value(3, "key", "old").outcome, Outcome::kSuccess);
+    get_node(6).crash_node(/*loses_power=*/false);
+    cluster_.start_move(kShardId, NodeId{6});
+    cluster_.start_move(kShardId, NodeId{3});
+    const Duration deadline = simulator_.get_time() + 20s;
+    while (get_status(3).move_count == 0 && simulator_.get_time() < deadline) simulator_.run_next_event();
+    ASSERT_EQ(get_status(3).move_count, 2);
+    set_isolated(3, true);
+    ASSERT_EQ(write_value(1, "key", std::nullopt).outcome, Outcome::kSuccess);
+    simulator_.run_for(2s);
+    pass_log_cap();
+    simulator_.run_for(40s);
+    ASSERT_TRUE(get_status(1).holders[kEurope].is_evicted());
+    ASSERT_EQ(get_status(1).holders[kEurope].move_count, 0);
   }
 
   void expect_deleted_key_after_return() {
@@ -224,22 +244,36 @@ TEST_F(AbsentReplicaTest, PurgesOnlyOnceBothHaveStoredEviction) {
 
 // F10.
 TEST_F(AbsentReplicaTest, EvictionCoversUnannouncedMove) {
-  ASSERT_EQ(write_value(3, "key", "old").outcome, Outcome::kSuccess);
-  get_node(6).crash_node(/*loses_power=*/false);
-  cluster_.start_move(kShardId, NodeId{6});
-  cluster_.start_move(kShardId, NodeId{3});
-  const Duration deadline = simulator_.get_time() + 20s;
-  while (get_status(3).move_count == 0 && simulator_.get_time() < deadline) simulator_.run_next_event();
-  ASSERT_EQ(get_status(3).move_count, 2);
-  set_isolated(3, true);
-  ASSERT_EQ(write_value(1, "key", std::nullopt).outcome, Outcome::kSuccess);
-  simulator_.run_for(2s);
-  pass_log_cap();
-  simulator_.run_for(40s);
-  ASSERT_TRUE(get_status(1).holders[kEurope].is_evicted());
-  ASSERT_EQ(get_status(1).holders[kEurope].move_count, 0);
+  ASSERT_NO_FATAL_FAILURE(evict_source_of_unannounced_move());
   expect_deleted_key_after_return();
   EXPECT_FALSE(get_status(3).is_founder);
+}
+
+class UnfinalizedAbsentReplicaTest : public AbsentReplicaTest {
+  [[nodiscard]] format::FormatVersion get_format() const override { return format::kFormat5; }
+};
+
+// K1252. Release 0.6 adopts any holder of a higher rank, also in place of its eviction.
+TEST_F(UnfinalizedAbsentReplicaTest, EvictedSourceNeverAnnouncesHolderThatOutranksEviction) {
+  ASSERT_NO_FATAL_FAILURE(evict_source_of_unannounced_move());
+  const replication::Holder eviction = get_status(1).holders[kEurope];
+  size_t status_count = 0;
+  size_t outranking_count = 0;
+  cluster_.network.edit_message = [&](const Route& route, const std::string& message) {
+    if (route.protocol != Protocol::kReplication ||
+        static_cast<replication::MessageType>(message.front()) != replication::MessageType::kStatus)
+      return;
+    replication::proto::Status status;
+    ASSERT_TRUE(status.ParseFromString(message.substr(1)));
+    if (status.region() != kEurope) return;
+    const replication::Holder holder = replication::make_holders(status.holders())[kEurope];
+    ++status_count;
+    if (holder.generation < eviction.generation && holder.get_rank() > eviction.get_rank()) ++outranking_count;
+  };
+  expect_deleted_key_after_return();
+  cluster_.network.edit_message = nullptr;
+  EXPECT_GT(status_count, 0);
+  EXPECT_EQ(outranking_count, 0);
 }
 
 // K1160.
@@ -303,6 +337,41 @@ class DamagedPeersTest : public AbsentReplicaTest {
     ASSERT_FALSE(is_readable());
   }
 
+  void damage_whole_shard(uint32_t node_id) {
+    for (int attempt = 0; attempt < 200; ++attempt)
+      get_node(node_id).get_boot()->store->lose_block(kShardId, 100, [](const auto&) { return true; });
+  }
+
+  void write_raw_mutation(std::string mutation) {
+    const ClockMicros version_micros = read_clock();
+    stamp_mutation(mutation, {.clock_micros = version_micros});
+    send_write_request(get_node(1), kShardId, mutation, version_micros);
+    simulator_.run_for(1s);
+  }
+
+  size_t count_records(uint32_t node_id, const StoreName& store_name) {
+    const storage::KeyRange range = storage::get_store_range(kShardId, store_name);
+    std::optional<size_t> record_count;
+    get_node(node_id).get_boot()->store->export_chunk(
+        kShardId,
+        {.cursor = storage::encode_record_cursor({.key = range.start}),
+         .max_bytes = kLogCapBytes,
+         .end_cursor = storage::encode_record_cursor({.key = range.end}),
+         .permits_damage = true},
+        [&](const auto& chunk) { record_count = storage::decode_chunk(kShardId, chunk.value().data).value().size(); });
+    simulator_.run_until([&] { return record_count.has_value(); }, 1s);
+    return record_count.value();
+  }
+
+  void accept_loss_beside_evicted_copy() {
+    get_node(3).start_node();
+    simulator_.run_for(10s);
+    ASSERT_EQ(get_status(3).phase, replication::ReplicaPhase::kOutdated);
+    repair_services_.accept_loss(30s);
+    check_repair(cluster_);
+    check_digests(cluster_);
+  }
+
   RepairServices repair_services_{cluster_};
 };
 
@@ -324,6 +393,52 @@ TEST_F(DamagedPeersTest, EvictedCopyIsKeptAndSuppliesRowsThatBothPeersHaveLost) 
   EXPECT_EQ(read_value(3, "cold-key", ReadLevel::kStrong).value, "value");
 }
 
+// K1250. The import store is the last system store, so its damaged range can extend into the user stores.
+TEST_F(DamagedPeersTest, EvictedCopySuppliesNoSystemRecords) {
+  for (const StoreName& store_name : {kDescriptorStore, kImportStore}) {
+    MutationBuilder builder(store_name, "record");
+    builder.begin_row("");
+    builder.set_cell(0, "old");
+    write_raw_mutation(builder.finish_mutation());
+    ASSERT_EQ(count_records(3, store_name), 1);
+  }
+  ASSERT_EQ(write_value(1, "cold-key", "value").outcome, Outcome::kSuccess);
+  delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(40s);
+  for (const uint32_t node_id : {1, 2}) damage_whole_shard(node_id);
+  ASSERT_NO_FATAL_FAILURE(accept_loss_beside_evicted_copy());
+  EXPECT_EQ(count_records(1, kDescriptorStore), 0);
+  EXPECT_EQ(count_records(1, kImportStore), 0);
+  EXPECT_EQ(read_value(1, "cold-key", ReadLevel::kStrong).value, "value");
+}
+
+// K1251.
+TEST_F(DamagedPeersTest, EvictedCopySuppliesNoRowsOfDroppedStore) {
+  constexpr StoreName kDroppedStore{kStore.table_id + 1, kStore.generation, kStore.format};
+  MutationBuilder builder(kDroppedStore, "key");
+  builder.begin_row("");
+  builder.set_cell(0, "value");
+  write_raw_mutation(builder.finish_mutation());
+  ASSERT_EQ(count_records(3, kDroppedStore), 1);
+  delete_key_without_europe();
+  write_raw_mutation(make_fence_mutation(kDroppedStore));
+  pass_log_cap();
+  simulator_.run_for(40s);
+  for (const uint32_t node_id : {1, 2}) damage_whole_shard(node_id);
+  // Damage takes the fence at random, and can also uncover the peer's own dropped row.
+  const auto has_fence_or_row = [&](uint32_t node_id) {
+    return get_node(node_id).get_boot()->store->is_store_fenced(kShardId, kDroppedStore) ||
+           count_records(node_id, kDroppedStore) > 0;
+  };
+  for (const uint32_t node_id : {1, 2}) {
+    for (int attempt = 0; attempt < 100 && has_fence_or_row(node_id); ++attempt) damage_whole_shard(node_id);
+    ASSERT_FALSE(has_fence_or_row(node_id));
+  }
+  ASSERT_NO_FATAL_FAILURE(accept_loss_beside_evicted_copy());
+  EXPECT_EQ(count_records(1, kDroppedStore), 0);
+}
+
 // K1168. No repair runs, and node 1 is the nearer source.
 TEST_F(AbsentReplicaTest, RebuildTurnsToIntactSource) {
   delete_key_without_europe();
@@ -333,6 +448,36 @@ TEST_F(AbsentReplicaTest, RebuildTurnsToIntactSource) {
   ASSERT_NE(get_damaged_ranges(get_node(1)), nullptr);
   get_node(3).start_node();
   EXPECT_TRUE(simulator_.run_until([this] { return cluster_.is_fully_replicated(); }, 30s));
+}
+
+class ManyShardsTest : public ScriptedCluster {
+ protected:
+  static constexpr size_t kReplicatedShardCount = 128;
+
+  ManyShardsTest()
+      : ScriptedCluster({.log = {.max_delay = 200us}, .store = {.export_delay = 20ms}}, kReplicaCount,
+                        kReplicatedShardCount) {}
+};
+
+// K1253. The peers check more shards than they can read at once.
+TEST_F(ManyShardsTest, OutdatedCopiesOfManyShardsAreDeletedWithoutDelay) {
+  Disk old_disk = get_node(3).copy_disk();
+  ASSERT_EQ(write_value(3, "key", "value").outcome, Outcome::kSuccess);
+  simulator_.run_for(1s);
+  get_node(3).crash_node(/*loses_power=*/true);
+  get_node(3).restore_disk(std::move(old_disk));
+  get_node(3).start_node();
+  const auto count_outdated_copies = [this] {
+    size_t copy_count = 0;
+    for (size_t shard = 0; shard < kReplicatedShardCount; ++shard) {
+      const auto status = get_node(3).find_replica_status(static_cast<ShardId>(shard));
+      if (status && status->phase == replication::ReplicaPhase::kOutdated) ++copy_count;
+    }
+    return copy_count;
+  };
+  ASSERT_TRUE(simulator_.run_until([&] { return count_outdated_copies() > 0; }, 10s));
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_outdated_copies(), 0);
 }
 
 // The parameter is the milliseconds from the start of a conditional write on node 3 to the isolation of that node.

@@ -17,7 +17,8 @@ struct RepairServices::Service {
                     boot.lifecycle->get_store(),
                     [&boot](ShardId shard_id) { return boot.host->find_replica_status(shard_id); },
                     [&boot] { return boot.clock.read_clock(); },
-                    [](const StoreName&) { return true; }},
+                    [](const StoreName&) { return true; },
+                    std::bind_front(&lifecycle::JournaledStore::is_store_dropped, &boot.lifecycle->get_store())},
         repairer(environment, region) {
     boot.host->register_service(replication::ServiceId::kScrub, service);
     start_after_replay(boot);

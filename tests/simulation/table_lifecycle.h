@@ -19,7 +19,7 @@ class TableLifecycle {
   TableLifecycle(std::unique_ptr<lifecycle::LifecycleJournal> journal, storage::MemoryStore& store,
                  storage::SimulatedLog& log);
 
-  [[nodiscard]] storage::StoreHandle& get_store() { return journaled_store_; }
+  [[nodiscard]] lifecycle::JournaledStore& get_store() { return journaled_store_; }
 
   // What precedes each flush. Returns whether the flush may proceed.
   bool sync_journal();

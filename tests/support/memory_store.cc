@@ -230,9 +230,9 @@ void MemoryStore::read_rows(ShardId shard_id, std::string_view request, Callback
 
 void MemoryStore::export_chunk(ShardId shard_id, ChunkRequest request,
                                Callback<absl::StatusOr<SnapshotChunk>> on_done) {
-  answer_later({}, std::move(on_done), read_shard(shard_id, get_permitted_damage(request), [&](RecordSource& source) {
-                 return encode_chunk(source, shard_id, request);
-               }));
+  answer_later(options_.export_delay, std::move(on_done),
+               read_shard(shard_id, get_permitted_damage(request),
+                          [&](RecordSource& source) { return encode_chunk(source, shard_id, request); }));
 }
 
 void MemoryStore::write_chunk(ShardId shard_id, ImportId import_id, std::string data,

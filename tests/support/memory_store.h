@@ -32,6 +32,7 @@ struct MemoryStoreOptions {
 
   // Zero answers read_rows inside the call. Otherwise half of the answers take a random time up to this long.
   Duration max_read_delay{};
+  Duration export_delay{};
 
   const format::FormatGate* format_gate = &format::kOldestFormatGate;
 

@@ -4,8 +4,10 @@
 
 #include <memory>
 
+#include "base/status_macros.h"
 #include "cluster/scrub/scrub_timeouts.h"
 #include "storage/rows/record_pieces.h"
+#include "storage/rows/snapshot_chunk.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -85,6 +87,9 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
         (request_.mode == FetchMode::kMergeRemnants && !covers_vector(status->applied, reply_.logged()))) {
       return poll_later(&RangeFetch::import_chunk);
     }
+    if (request_.mode == FetchMode::kMergeRemnants) {
+      if (const absl::Status result = filter_remnants(status->holders); !result.ok()) return finish_fetch(result);
+    }
     std::string end = reply_.next_cursor();
     if (end.empty() || decode_record_cursor(end) >= decode_record_cursor(end_cursor_)) end = end_cursor_;
     if (!store_.remove_replaced_records(request_.shard_id, get_removed_range(end))) {
@@ -95,6 +100,21 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
                                     [self = shared_from_this(), end = std::move(end)](const absl::Status& result) {
                                       result.ok() ? self->advance_cursor(end) : self->finish_fetch(result);
                                     });
+  }
+
+  // Removes the records of dropped stores from the chunk: the source may lack a fence that the damage has taken here.
+  absl::Status filter_remnants(const replication::Holders& holders) {
+    // Until an evicted source has learned that it is outdated, it also exports system records.
+    if (holders[request_.source].is_evicted() && reply_.epoch() != compute_epoch(holders))
+      return absl::AbortedError("the evicted source knows other holders of the shard");
+    TIDEMARK_ASSIGN_OR_RETURN(const auto records, storage::decode_chunk(request_.shard_id, reply_.chunk()));
+    std::vector<std::pair<std::string, std::string>> kept_records;
+    for (const auto& [key, parsed_key, record] : records) {
+      if (!environment_.is_store_dropped(request_.shard_id, parsed_key.store_name))
+        kept_records.emplace_back(key, record);
+    }
+    reply_.set_chunk(storage::encode_records(request_.shard_id, kept_records));
+    return absl::OkStatus();
   }
 
   void advance_cursor(const std::string& cursor) {

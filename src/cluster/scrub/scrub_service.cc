@@ -37,16 +37,22 @@ absl::StatusOr<replication::ReplicaStatus> get_comparable_status(const ScrubEnvi
   return status;
 }
 
+std::string make_first_user_key(ShardId shard_id) {
+  return storage::make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
+}
+
 // An outdated copy may have rows whose tombstones are purged, so it is a source only where the operator has accepted a
-// loss. Paxos state is merged without an acceptance.
+// loss. It is never a source of system records, which would contradict the fences and floors of the other shards.
 bool may_export_outdated_copy(ShardId shard_id, const ScrubRequest& request) {
-  const std::string_view start_key = decode_record_cursor(request.range().start_cursor()).key;
+  const std::string_view end_key = decode_record_cursor(request.range().end_cursor()).key;
   return request.operation() == ScrubRequest::OPERATION_EXPORT &&
-         request.damage_handling() == ScrubRequest::DAMAGE_HANDLING_EXPORT &&
-         std::ranges::none_of(std::array{kAcceptorStore, kSerialStore}, [&](const StoreName& store_name) {
-           const storage::KeyRange range = storage::get_store_range(shard_id, store_name);
-           return start_key >= range.start && start_key < range.end;
-         });
+         request.damage_handling() == ScrubRequest::DAMAGE_HANDLING_EXPORT && end_key > make_first_user_key(shard_id);
+}
+
+void skip_system_stores(ShardId shard_id, KeyRange& range) {
+  const std::string first_user_key = make_first_user_key(shard_id);
+  if (decode_record_cursor(range.start_cursor()).key < first_user_key)
+    range.set_start_cursor(storage::encode_record_cursor({.key = first_user_key}));
 }
 
 absl::StatusOr<replication::ReplicaStatus> get_source_status(const ScrubEnvironment& environment, ShardId shard_id,
@@ -117,6 +123,7 @@ void ScrubService::handle_request(ShardId shard_id, ScrubRequest request, Callba
     reply.set_has_no_copy(status && (status->phase == kJoining || (is_repair && status->phase == kOutdated)));
     return on_done(std::move(reply));
   }
+  if (before->phase == kOutdated) skip_system_stores(shard_id, *request.mutable_range());
   ScrubCallback add_vectors = [get_status, applied = before->applied,
                                on_done = std::move(on_done)](absl::StatusOr<ScrubReply> reply) mutable {
     const absl::StatusOr<replication::ReplicaStatus> after = get_status();

@@ -20,6 +20,8 @@ struct ScrubEnvironment {
   std::function<std::optional<ClockMicros>()> read_clock;
   // DataDirectory::is_store_explained. No other store is copied to another replica.
   std::function<bool(const StoreName&)> is_store_explained;
+  // JournaledStore::is_store_dropped.
+  std::function<bool(ShardId, const StoreName&)> is_store_dropped = [](ShardId, const StoreName&) { return false; };
 };
 
 // Fails unless the shard has a complete replica here that receives live entries.

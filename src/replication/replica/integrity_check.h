@@ -20,10 +20,13 @@ class IntegrityCheck {
   [[nodiscard]] bool is_intact() const;
 
  private:
-  void read_next_chunk(Task on_intact);
+  [[nodiscard]] bool is_requested() const;
+  void start_queued_checks();
+  void read_next_chunk();
 
   ReplicaState& state_;
   HostContext& context_;
+  Task on_intact_;
   std::string cursor_;
   MonotonicTime request_time_;
   std::optional<MonotonicTime> end_time_;

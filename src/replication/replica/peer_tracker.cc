@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kMinRenewalInterval = std::chrono::milliseconds(100);
 
+// Whether the holder's predecessor is the same generation with a lower move count.
+bool has_adopted_move(const Holder& holder) {
+  return static_cast<uint32_t>(holder.predecessor_rank) == holder.generation &&
+         holder.predecessor_rank < holder.get_rank();
+}
+
 }  // namespace
 
 bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
@@ -22,8 +28,14 @@ bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
   if (is_foreign_[status.region()]) return false;
 
   const bool is_from_this_boot = status.recipient_boot_id() == context_.log.get_boot_id();
-  const Contact contact{status.sender().disk_id() + status.mark_id_offset(), status.boot_id(), is_from_this_boot,
-                        make_vector(status.applied()), status.log_position() != 0};
+  const Contact contact{status.sender().disk_id() + status.mark_id_offset(),
+                        status.boot_id(),
+                        is_from_this_boot,
+                        make_vector(status.applied()),
+                        status.log_position() != 0,
+                        context_.scheduler.get_time(),
+                        status.clock_micros(),
+                        make_holders(status.holders())[context_.region].evicts(state_.peers.get_own_holder())};
   const Contact previous = std::exchange(contacts_[sender_id], contact);
   if (context_.log_writer.record_mark(contact.mark_id, {contact.boot_id, status.log_position()})) {
     state_.request_checkpoint();
@@ -85,6 +97,28 @@ bool PeerTracker::needs_reply(const proto::Status& status) const {
   const bool is_sender_uninformed = make_holders(status.holders())[status.region()] == sender;
   return state_.peers.get_holder(status.region()).supersedes(sender) &&
          (is_sender_uninformed || state_.peers.is_own_holder_current());
+}
+
+bool PeerTracker::may_have_evicted_replica(const Contact& contact) const {
+  const Duration timeout = state_.get_status_timeout();
+  if (!contact.is_mark_checked || contact.reports_eviction || context_.scheduler.get_time() - contact.time > timeout)
+    return true;
+  // The status may have waited for this process while it was paused.
+  return contact.clock_micros != 0 &&
+         contact.clock_micros + to_micros(timeout) < context_.read_clock().value_or(UINT64_MAX);
+}
+
+// Release 0.6 replaces an eviction by the evicted holder if that has adopted a move in place since. So such a holder is
+// omitted unless the recipient has just reported that it knows no eviction.
+Holders PeerTracker::get_announced_holders(const Contact& contact) const {
+  Holders holders = state_.peers.get_durable_holders();
+  Holder& holder = holders[context_.region];
+  if (holder == state_.peers.get_own_holder() && has_adopted_move(holder) &&
+      !context_.format_gate.is_active(format::kFormat6) &&
+      (state_.peers.get_holder(context_.region).is_evicted() || may_have_evicted_replica(contact))) {
+    holder = {};
+  }
+  return holders;
 }
 
 void PeerTracker::adopt_holders(NodeId sender_id, const proto::Status& status) {
@@ -207,7 +241,7 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
       status.set_unclaimed_move_count(state_.assignment.move_counts[region]);
     if (state_.is_peer_voting(region)) status.set_voting_peer_mask(status.voting_peer_mask() | (1U << region));
   }
-  if (state_.lifecycle.is_joined()) store_holders(state_.peers.get_durable_holders(), status.mutable_holders());
+  if (state_.lifecycle.is_joined()) store_holders(get_announced_holders(contact), status.mutable_holders());
   context_.log_writer.store_mark(contact.mark_id, *status.mutable_recipient_mark());
   status.set_mark_id_offset(get_mark_id_offset());
   if (contact.is_mark_checked) status.set_log_position(context_.log.get_end_position());

@@ -33,6 +33,9 @@ class PeerTracker {
     bool is_mark_checked = false;  // Of a status that was created during this boot.
     Vector applied{};
     bool has_mark = false;
+    MonotonicTime time;
+    ClockMicros clock_micros = 0;   // As in proto::Status.
+    bool reports_eviction = false;  // Of this replica.
   };
 
   // What a peer had applied at a cluster time.
@@ -45,6 +48,8 @@ class PeerTracker {
   [[nodiscard]] uint64_t get_mark_id_offset() const;
   [[nodiscard]] bool check_own_disk(const proto::Status& status);
   [[nodiscard]] bool needs_reply(const proto::Status& status) const;
+  [[nodiscard]] bool may_have_evicted_replica(const Contact& contact) const;
+  [[nodiscard]] Holders get_announced_holders(const Contact& contact) const;
   void adopt_holders(NodeId sender_id, const proto::Status& status);
   void update_peer(NodeId sender_id, const proto::Status& status);
   void send_status(NodeId recipient_id, bool is_reply_requested = false);

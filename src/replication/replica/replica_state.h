@@ -15,6 +15,8 @@
 
 namespace tidemark::replication {
 
+class IntegrityCheck;
+
 // The state of one replica. Each member guards its own invariants; this class has what spans several of them.
 class ReplicaState {
  public:
@@ -77,9 +79,10 @@ class ReplicaState {
   StreamSeals seals;
   PeerSet peers;
   RecoveryHistory recoveries;
-  ClockMicros max_purge_horizon = 0;           // See ShardState.purge_horizon.
-  std::bitset<kReplicaCount> evictable_peers;  // See AbsenceMonitor.
-  bool is_checking_integrity = false;          // See IntegrityCheck.
+  ClockMicros max_purge_horizon = 0;                 // See ShardState.purge_horizon.
+  std::bitset<kReplicaCount> evictable_peers;        // See AbsenceMonitor.
+  bool is_checking_integrity = false;                // See IntegrityCheck.
+  IntegrityCheck* queued_integrity_check = nullptr;  // Set while it waits for the loop's other checks.
   LogLosses log_losses;
   SnapshotDemand snapshot_demand;
   SnapshotReaders snapshot_readers;
