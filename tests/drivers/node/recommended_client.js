@@ -1,6 +1,7 @@
 // Executes commands with the settings of docs/drivers.md. tests/support/recommended_clients.py describes them.
 'use strict';
 
+const assert = require('assert');
 const { types } = require('cassandra-driver');
 const readline = require('readline');
 const { createClient, executeIdempotent } = require('./recommended_settings');
@@ -19,6 +20,15 @@ async function executeCommand(client, command, values, text) {
   return 'ok';
 }
 
+// K1236: the driver stamps the other statements, and must use the generator of the idempotent ones.
+function checkSharedGenerator() {
+  const client = createClient({ contactPoints: ['127.0.0.1'] });
+  client.options.policies.timestampGeneration.next = () => 1;
+  client.execute = (text, values, options) => options.timestamp;
+  assert.strictEqual(executeIdempotent(client, '', []), 1);
+  delete client.options.policies.timestampGeneration.next;
+}
+
 async function executeCommands(host, port) {
   const client = createClient({
     contactPoints: [host],
@@ -32,4 +42,5 @@ async function executeCommands(host, port) {
   await client.shutdown();
 }
 
+checkSharedGenerator();
 executeCommands(...process.argv.slice(2));

@@ -9,7 +9,10 @@ function createClient(options) {
     ...options,
     localDataCenter: 'east',
     queryOptions: { prepare: true, consistency: types.consistencies.localQuorum },
-    policies: { speculativeExecution: new policies.speculativeExecution.ConstantSpeculativeExecutionPolicy(200, 2) },
+    policies: {
+      speculativeExecution: new policies.speculativeExecution.ConstantSpeculativeExecutionPolicy(200, 2),
+      timestampGeneration: timestamps, // A second generator would repeat the timestamps of the first.
+    },
   });
 }
 
