@@ -29,6 +29,12 @@ bool is_visible(const catalog::RoleDescriptor& role, uint64_t keyspace_id) {
   return has_permission(role, keyspace_id, catalog::PERMISSION_ALL);
 }
 
+// An idle connection has not noticed a REVOKE yet. Returns null if the role is not cached.
+const catalog::RolePointer* find_latest_role(const ClientState& client) {
+  const catalog::RoleDescriptor& role = client.role->descriptor;
+  return role.role_id() == 0 ? &client.role : client.loop.catalog.find_role(role.name());
+}
+
 }  // namespace
 
 absl::Status EventPublisher::add_subscription(ClientState& client, const std::vector<std::string_view>& event_types) {
@@ -86,11 +92,21 @@ void EventPublisher::request_schema_reload(ClientState& client) {
   if (client.has_failed) return;
   subscriptions_.at(&client).queued_events.clear();
   client.has_failed = true;
-  // The frame wakes the connection and its driver. It names a keyspace that every role may see.
-  client.send_frame(
-      kEventStreamId, Opcode::kEvent,
-      encode_schema_event(
-          {.change = catalog::SchemaEvent::Change::kUpdated, .target = Target::kKeyspace, .keyspace_name = "system"}));
+  // gocql and the Node.js driver keep a keyspace's metadata across connections, until an event names the keyspace.
+  // `system`, which every role may see, wakes the connection if the role has no grant.
+  std::vector<std::string> keyspace_names = {"system"};
+  if (const catalog::RolePointer* role = find_latest_role(client);
+      role != nullptr && check_role_current(client.role->descriptor, *role).ok()) {
+    for (const catalog::Grant& grant : (*role)->descriptor.grants()) {
+      if (grant.keyspace_id() != 0) keyspace_names.push_back(grant.keyspace_name());
+    }
+  }
+  for (const std::string& name : keyspace_names) {
+    client.send_frame(
+        kEventStreamId, Opcode::kEvent,
+        encode_schema_event(
+            {.change = catalog::SchemaEvent::Change::kUpdated, .target = Target::kKeyspace, .keyspace_name = name}));
+  }
 }
 
 void EventPublisher::announce_gained_keyspaces(ClientState& client, const catalog::RoleDescriptor& previous_role) {
@@ -200,9 +216,7 @@ void EventPublisher::publish_schema_event(ClientState& client, const catalog::Sc
 void EventPublisher::send_queued_events(ClientState& client) {
   Subscription& subscription = subscriptions_.at(&client);
   std::list<catalog::SchemaEvent>& events = subscription.queued_events;
-  // An idle connection has not noticed a REVOKE yet.
-  const catalog::RolePointer* role = &client.role;
-  if (client.role->descriptor.role_id() != 0) role = client.loop.catalog.find_role(client.role->descriptor.name());
+  const catalog::RolePointer* role = find_latest_role(client);
   if (role == nullptr) return load_role(client);
   const bool is_role_current = check_role_current(client.role->descriptor, *role).ok();
 

@@ -86,6 +86,14 @@ class RoleChangeTest : public testing::Test, public SessionHarness {
     return tenant_.is_finished();
   }
 
+  std::vector<std::string> take_event_bodies() {
+    std::vector<std::string> bodies;
+    for (const TestFrame& frame : take_frames(tenant_)) {
+      if (frame.opcode == Opcode::kEvent) bodies.push_back(frame.body);
+    }
+    return bodies;
+  }
+
   TestFrame run_select() { return run_request(tenant_, Opcode::kQuery, encode_query_body(kSelectText)); }
 
   catalog::Catalog& catalog_ = cluster.get_catalog(3);
@@ -186,6 +194,19 @@ TEST_F(RoleChangeTest, EventConnectionClosesWhenItsRoleRegainsAKeyspace) {
   EXPECT_TRUE(send_heartbeat());
 }
 
+// K1237.
+TEST_F(RoleChangeTest, ClosedEventConnectionGetsAnEventForEachKeyspace) {
+  register_for_schema_events();
+  revoke_permissions(0);
+  drop_heavy_table();
+  grant_permissions(0);
+  tenant_.receive_bytes(encode_request(1, Opcode::kOptions, ""));
+  cluster.run_for(5s);
+  ASSERT_TRUE(tenant_.is_finished());
+  EXPECT_THAT(take_event_bodies(),
+              testing::UnorderedElementsAre(HasSubstr("system"), HasSubstr("heavy"), HasSubstr("light")));
+}
+
 TEST_F(RoleChangeTest, EventQueueOverflowRevealsNoRevokedKeyspace) {
   register_for_schema_events();
 
@@ -200,11 +221,7 @@ TEST_F(RoleChangeTest, EventQueueOverflowRevealsNoRevokedKeyspace) {
   }
 
   ASSERT_TRUE(tenant_.is_finished());
-  std::vector<std::string> event_bodies;
-  for (const TestFrame& frame : take_frames(tenant_)) {
-    if (frame.opcode == Opcode::kEvent) event_bodies.push_back(frame.body);
-  }
-  EXPECT_THAT(event_bodies, ElementsAre(testing::Not(HasSubstr("heavy"))));
+  EXPECT_THAT(take_event_bodies(), ElementsAre(HasSubstr("system"), HasSubstr("light")));
 }
 
 }  // namespace
