@@ -1,8 +1,8 @@
 # F23: A role can prevent its own removal
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `SchemaRaceTest.RoleCannotPreventItsRestriction` in `tests/unit/cql/schema_race_test.cc`
+- **Test:** `FinalizedSchemaRaceTest.RoleCannotPreventItsRestriction` in `tests/unit/cql/schema_race_test.cc`
 
 ## Symptom
 
@@ -23,3 +23,8 @@ statement only if they started over 1.5 s after it ([design](../role-authority.m
 
 A superuser's `REVOKE`, `ALTER ROLE` or `DROP ROLE` can override a non-superuser's `GRANT` or change of password that started up to 1.5 s later,
 instead of 200 ms. Among superusers, and among other roles, it stays 200 ms.
+
+## What remains
+
+That tolerance needs format 6 ([K1227](K1227-backdating-misleads-previous-release.md)). A tester (a model) also showed that a superuser role which repeats
+a `REVOKE` from itself on 16 connections prevents its own demotion, since both statements have the high priority.

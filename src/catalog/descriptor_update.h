@@ -83,7 +83,9 @@ void update_record(Context& context, RegisterKey key, RecordEditor editor, Updat
 
 inline UpdatePriority get_update_priority(const Ordering& ordering) {
   if (ordering.role_authority == RoleAuthority::kDelegated) return UPDATE_PRIORITY_LOW;
-  return ordering.role_authority == RoleAuthority::kSuperuser ? UPDATE_PRIORITY_HIGH : UPDATE_PRIORITY_NORMAL;
+  const bool may_restrict =
+      ordering.role_authority == RoleAuthority::kSuperuser && ordering.kind != ChangeKind::kAddition;
+  return may_restrict ? UPDATE_PRIORITY_HIGH : UPDATE_PRIORITY_NORMAL;
 }
 
 // As update_record, on the parsed descriptor, whose unknown fields are preserved.

@@ -174,13 +174,15 @@ void run_drop(Context& context, const KeyspaceDrop& drop, ChangeCallback on_done
   const auto needs_block = std::make_shared<bool>();  // As of the editor's last run.
   update_descriptor<KeyspaceDescriptor>(
       context, drop.key,
-      [&context, drop, needs_block](KeyspaceDescriptor& keyspace, const RegisterRecord& /*parent*/) {
+      [&context, drop, needs_block](KeyspaceDescriptor& keyspace,
+                                    const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
         *needs_block = false;
         if (!is_expected_keyspace(keyspace, drop.keyspace_id)) {
           const bool is_satisfied = drop.conditional == Conditional::kYes && !is_visible(keyspace);
           return is_satisfied ? Edit{.recording_interval = kRecordingInterval} : Edit{};
         }
         *needs_block = !drop.block || get_block_id(keyspace) != drop.block->block_id;
+        if (*needs_block && drop.block) TIDEMARK_RETURN_IF_ERROR(check_unblocked_drop(drop.statement, keyspace));
         if (*needs_block) return add_write_block(context, keyspace);
         keyspace.clear_write_block();
         keyspace.set_state(OBJECT_STATE_DROPPING);

@@ -26,6 +26,7 @@ void change_role(Context& context, const std::string& role_name, Conditional con
   const Authorization authorization = ordering.statement ? ordering.statement->get_authorization() : Authorization();
   if (ordering.statement)
     ordering.role_authority = authorization.is_delegated ? RoleAuthority::kDelegated : RoleAuthority::kSuperuser;
+  ordering.is_backdated = context.environment.format_gate.is_active(format::kFormat6);
   change_descriptor<RoleDescriptor>(
       context, key,
       [key, conditional, authorization, editor = std::move(editor)](

@@ -46,9 +46,9 @@ SubjectTimes& find_or_add_subject(uint64_t subject_id, StatementTimes& times) {
   return added;
 }
 
-Duration record_delegation(ClockMicros start_micros, SubjectTimes& subject) {
-  constexpr ClockMicros kBackdatingMicros = kDelegationBackdating / std::chrono::microseconds(1);
-  raise_times(start_micros - std::min(start_micros, kBackdatingMicros), 0, subject);
+Duration record_delegation(ClockMicros start_micros, bool is_backdated, SubjectTimes& subject) {
+  const ClockMicros backdating_micros = is_backdated ? kDelegationBackdating / std::chrono::microseconds(1) : 0;
+  raise_times(start_micros - std::min(start_micros, backdating_micros), 0, subject);
   const ClockMicros advance_micros = start_micros - std::min(start_micros, subject.delegated_micros());
   subject.set_delegated_micros(subject.delegated_micros() + advance_micros);
   return std::chrono::microseconds(advance_micros);
@@ -93,7 +93,7 @@ StatementTimes complete_statement_times(StatementTimes times, ClockMicros change
 Duration record_statement(const Ordering& ordering, bool is_changed, ClockMicros now_micros, StatementTimes& times) {
   const ClockMicros start_micros = ordering.statement ? ordering.statement->find_start_micros().value_or(0) : 0;
   if (ordering.role_authority == RoleAuthority::kDelegated && ordering.kind != ChangeKind::kRemoval)
-    return record_delegation(start_micros, find_or_add_subject(ordering.subject_id, times));
+    return record_delegation(start_micros, ordering.is_backdated, find_or_add_subject(ordering.subject_id, times));
   // compute_restriction_digest must change, also if a later removal is recorded or the start is unknown.
   if (ordering.role_authority != RoleAuthority::kNotApplicable && ordering.kind != ChangeKind::kAddition &&
       ordering.subject_id != kWholeObject) {

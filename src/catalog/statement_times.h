@@ -38,6 +38,8 @@ struct Ordering {
   // concurrent statements on all of its parts.
   std::optional<uint64_t> group_subject_id;
   RoleAuthority role_authority = RoleAuthority::kNotApplicable;
+  // Of a kDelegated addition; see kDelegationBackdating. Release 0.6 would give that tolerance to every role.
+  bool is_backdated = false;
 };
 
 // Returns DeadlineExceeded if `other_micros` may be more than `tolerance` after the start of `statement`.

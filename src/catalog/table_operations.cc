@@ -215,7 +215,8 @@ struct Removal {
 
 // Adds a write block, or moves the table to removal.state if its writes have stopped. A truncation that is under way
 // has stopped them too: no write to the next generation is acknowledged yet.
-Edit advance_removal(Context& context, Removal& removal, TableDescriptor& table, uint64_t keyspace_revision) {
+absl::StatusOr<Edit> advance_removal(Context& context, Removal& removal, TableDescriptor& table,
+                                     uint64_t keyspace_revision) {
   const Environment& environment = context.environment;
   const ClockMicros now_micros = environment.read_clock().value_or(0);
   const ClockMicros previous_micros = get_removal_time(environment, table);
@@ -230,6 +231,8 @@ Edit advance_removal(Context& context, Removal& removal, TableDescriptor& table,
     }
     removal.needs_block = !is_blocked_store || get_block_id(table) != removal.block->block_id;
     if (removal.needs_block) {
+      if (removal.block && removal.state == OBJECT_STATE_DROPPING)
+        TIDEMARK_RETURN_IF_ERROR(check_unblocked_drop(removal.statement, table));
       removal.proposed_block_store = get_store_name(table);
       return add_write_block(context, table);
     }
@@ -241,9 +244,9 @@ Edit advance_removal(Context& context, Removal& removal, TableDescriptor& table,
   const ClockMicros min_micros = std::max<ClockMicros>({removal_micros, previous_micros, removal.statement ? 1U : 0U});
   if (now_micros < min_micros) {
     removal.awaited_micros = min_micros;
-    return {};
+    return Edit{};
   }
-  if (table.state() == removal.state && removal_micros <= previous_micros) return {};
+  if (table.state() == removal.state && removal_micros <= previous_micros) return Edit{};
   begin_removal(environment, removal.state, removal_micros, table);
   return make_silent_edit();
 }

@@ -21,6 +21,13 @@ uint64_t get_block_id(const Descriptor& descriptor) {
   return descriptor.state() == OBJECT_STATE_LIVE ? descriptor.write_block().block_id() : 0;
 }
 
+// For a drop whose block was cancelled. It has not stopped the writes, so kRemovalTolerance no longer applies.
+template <typename Descriptor>
+absl::Status check_unblocked_drop(const StatementPointer& statement, const Descriptor& descriptor) {
+  return check_statement_times({statement, ChangeKind::kRemoval},
+                               complete_statement_times(descriptor.statement_times(), descriptor.change_micros()));
+}
+
 // Concurrent statements share one block.
 template <typename Descriptor>
 Edit add_write_block(Context& context, Descriptor& descriptor) {

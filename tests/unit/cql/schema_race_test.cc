@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "catalog/descriptor_records.h"
+#include "catalog/statement_times.h"
 #include "cql/schema/schema_executor.h"
 #include "cql/schema/table_compiler.h"
 #include "session_harness.h"
@@ -23,7 +24,8 @@ class SchemaRaceTest : public testing::Test {
  protected:
   using Result = std::optional<absl::Status>;
 
-  SchemaRaceTest() {
+  explicit SchemaRaceTest(format::FormatVersion format = format::kOldestActiveFormat)
+      : cluster_(1, {}, compile_table, format, validate_types) {
     cluster_.set_clock([this] { return database_.read_clock(); });
     advance_clock();
     auto administrator = std::make_shared<catalog::CachedRole>();
@@ -145,7 +147,7 @@ class SchemaRaceTest : public testing::Test {
   std::map<std::string, catalog::RolePointer> logins_;
   std::deque<Result> results_;
   std::deque<OperationPointer> operations_;
-  catalog::FakeCluster cluster_{1, {}, compile_table, format::kOldestActiveFormat, validate_types};
+  catalog::FakeCluster cluster_;
   MonotonicTime clock_time_ = cluster_.get_time();
   int round_ = 0;
 };
@@ -242,8 +244,35 @@ TEST_F(SchemaRaceTest, DemotedSuperuserDoesNotKeepAGrantToItself) {
   }
 }
 
+class FinalizedSchemaRaceTest : public SchemaRaceTest {
+ protected:
+  FinalizedSchemaRaceTest() : SchemaRaceTest(format::kNewestFormat) {}
+};
+
+// K1227. A coordinator of release 0.6 checks only this field.
+TEST_F(SchemaRaceTest, StatementOfATenantRecordsItsTrueStartBeforeFinalization) {
+  const std::string name = create_tenant();
+  cluster_.run_for(5s);
+  const ClockMicros start_micros = database_.read_clock().value();
+  ASSERT_EQ(run_statement(3, name, fmt::format("ALTER ROLE {} WITH PASSWORD = 'secret'", name)), absl::OkStatus());
+  const auto subjects = load_role(name).value()->descriptor.statement_times().subjects();
+  const auto options = std::ranges::find(subjects, catalog::kOptionsSubject, &catalog::SubjectTimes::subject_id);
+  ASSERT_NE(options, subjects.end());
+  EXPECT_GE(options->addition_micros(), start_micros);
+}
+
+// K1228.
+TEST_F(SchemaRaceTest, GrantsOfSuperusersDoNotStarveAChangeOfPassword) {
+  const std::string name = create_tenant();
+  for (const size_t node_index : {3, 4, 5})
+    repeat_statement(node_index, "admin", fmt::format("GRANT SELECT ON KEYSPACE shop TO {}", name));
+  cluster_.run_for(3s);
+  EXPECT_EQ(run_statement(0, name, fmt::format("ALTER ROLE {} WITH PASSWORD = 'secret'", name)), absl::OkStatus());
+  stop_repetitions();
+}
+
 // F23.
-TEST_F(SchemaRaceTest, RoleCannotPreventItsRestriction) {
+TEST_F(FinalizedSchemaRaceTest, RoleCannotPreventItsRestriction) {
   for (const char* own_text : {"GRANT ALL ON KEYSPACE shop TO {}", "ALTER ROLE {} WITH PASSWORD = 'secret'"}) {
     for (const char* text :
          {"DROP ROLE {}", "REVOKE ALL ON KEYSPACE shop FROM {}", "ALTER ROLE {} WITH LOGIN = false"}) {
@@ -259,7 +288,7 @@ TEST_F(SchemaRaceTest, RoleCannotPreventItsRestriction) {
   }
 }
 
-TEST_F(SchemaRaceTest, StalledStatementOfATenantDoesNotUndoItsLaterOne) {
+TEST_F(FinalizedSchemaRaceTest, StalledStatementOfATenantDoesNotUndoItsLaterOne) {
   const std::string name = create_tenant();
   const auto alter_password = [&](const char* password) {
     return fmt::format("ALTER ROLE {} WITH PASSWORD = '{}'", name, password);
@@ -325,6 +354,30 @@ TEST_F(SchemaRaceTest, DropThatHasStoppedTheWritesDoesNotUndoALaterCreation) {
     EXPECT_EQ(await_status(stalled_drop), absl::OkStatus());
     EXPECT_EQ(await_status(later_creation), absl::OkStatus());
     EXPECT_EQ(run_statement(3, "admin", drop), absl::OkStatus()) << "the object must exist";
+  }
+}
+
+// K1229.
+TEST_F(SchemaRaceTest, DropWhoseBlockWasCancelledDoesNotUndoALaterCreation) {
+  for (const auto& [object, definition] :
+       {std::pair{"TABLE", "items (id int PRIMARY KEY)"}, std::pair{"KEYSPACE", "shop"}}) {
+    const std::string creation = fmt::format("CREATE {} IF NOT EXISTS {}", object, definition);
+    const std::string drop = fmt::format("DROP {} {}", object, std::string(definition, std::strcspn(definition, " ")));
+    run_as_admin(creation);
+    cluster_.run_for(2s);
+    cluster_.get_faults().drops_request = [](RegionIndex /*region*/, const catalog::PaxosRequest& request) {
+      const catalog::RegisterRecord& record = request.propose().record();
+      const auto state = has_kind(request.name(), catalog::DescriptorKind::kTable)
+                             ? catalog::parse_descriptor<catalog::TableDescriptor>(record).value().state()
+                             : catalog::parse_descriptor<catalog::KeyspaceDescriptor>(record).value().state();
+      return state == catalog::OBJECT_STATE_DROPPING;
+    };
+    const Result& stalled_drop = start_statement(4, "admin", drop);
+    cluster_.run_for(700ms);
+    run_as_admin(creation);
+    cluster_.get_faults().drops_request = nullptr;
+    EXPECT_THAT(await_status(stalled_drop).ToString(), HasSubstr("could undo a later change")) << object;
+    EXPECT_EQ(run_statement(3, "admin", drop), absl::OkStatus()) << object << " must exist";
   }
 }
 
