@@ -226,15 +226,18 @@ StatusCallback report_success(Callback<bool> on_done) {
 
 void search_conflicts(replication::ShardClient& shard_client,
                       const std::shared_ptr<const std::vector<batch::Part>>& parts, ClockMicros max_micros,
-                      ConflictDetector::SendOrder is_sent_later, Callback<ConflictReport> on_done) {
+                      ConflictDetector::SendOrder is_sent_later, ConflictDetector::SendOrder has_same_connection,
+                      Callback<ConflictReport> on_done) {
   const auto report = std::make_shared<ConflictReport>();
   report->superseded_parts.resize(parts->size());
   auto search_part = [&shard_client, weak_parts = std::weak_ptr(parts), max_micros,
-                      is_sent_later = std::move(is_sent_later), report](size_t index, StatusCallback on_searched) {
+                      is_sent_later = std::move(is_sent_later), has_same_connection = std::move(has_same_connection),
+                      report](size_t index, StatusCallback on_searched) {
     const auto live_parts = weak_parts.lock();
     if (!live_parts) return on_searched(absl::CancelledError("the write no longer needs the search"));
     const batch::Part& part = (*live_parts)[index];
     const auto detector = std::make_shared<ConflictDetector>(part.mutation, max_micros, is_sent_later);
+    detector->count_tied_writes(has_same_connection);
     SearchRequest search = make_partition_search(part, detector);
     search.is_unnecessary = [weak_parts] { return weak_parts.expired(); };
     run_search(shard_client, std::move(search),

@@ -19,12 +19,13 @@ struct ConflictReport {
   std::vector<bool> superseded_parts;       // By index; see ConflictDetector::is_superseded.
 };
 
-// Applies a ConflictDetector with `max_micros` and `is_sent_later` to every acknowledged write of the partitions of
-// `parts`. The search ends early, with a meaningless report, once `parts` has expired. `on_done` runs exactly once,
-// possibly inside the call.
+// Applies a ConflictDetector with `max_micros`, `is_sent_later` and `has_same_connection`, which may be null, to every
+// acknowledged write of the partitions of `parts`. The search ends early, with a meaningless report, once `parts` has
+// expired. `on_done` runs exactly once, possibly inside the call.
 void search_conflicts(replication::ShardClient& shard_client,
                       const std::shared_ptr<const std::vector<batch::Part>>& parts, ClockMicros max_micros,
-                      ConflictDetector::SendOrder is_sent_later, Callback<ConflictReport> on_done);
+                      ConflictDetector::SendOrder is_sent_later, ConflictDetector::SendOrder has_same_connection,
+                      Callback<ConflictReport> on_done);
 
 // As serial::LaterWriteFinder.
 void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id, std::string mutation,

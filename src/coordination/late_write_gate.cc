@@ -46,6 +46,7 @@ void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vec
 void LateWriteGate::confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros,
                                   std::vector<batch::Part> parts, Callback<bool> on_done) {
   assigned.max_visible_micros = max_visible_micros;
+  assigned.is_ranked = false;  // Its ties were decided when it was logged.
   start_coroutine(check_parts(assigned, std::move(parts), kEvidenceTimeout, /*is_redundant=*/false),
                   [on_done = std::move(on_done)](const Admission& admission) mutable {
                     on_done(admission.outcome == Outcome::kSuccess);
@@ -62,6 +63,12 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
   const ConflictDetector::SendOrder is_sent_later = [this, assigned](const Version& version) {
     return send_order_.is_sent_later(version, assigned);
   };
+  ConflictDetector::SendOrder has_same_connection;
+  if (assigned.is_ranked) {
+    has_same_connection = [this, assigned](const Version& version) {
+      return send_order_.has_same_connection(version, assigned);
+    };
+  }
   std::optional<MonotonicTime> start_time;
   while (true) {
     const bool may_search =
@@ -72,7 +79,8 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
     }
     if (!start_time) start_time = scheduler_.get_time();
     const ConflictReport report = co_await await_callback<ConflictReport>([&](auto on_done) {
-      search_conflicts(shard_client_, shared_parts, assigned.max_visible_micros, is_sent_later, std::move(on_done));
+      search_conflicts(shard_client_, shared_parts, assigned.max_visible_micros, is_sent_later, has_same_connection,
+                       std::move(on_done));
     });
     queue_.finish_search(search);
     if (report.outcome == Outcome::kSuccess && !report.has_conflict) {

@@ -6,6 +6,7 @@ namespace tidemark::coordination {
 namespace {
 
 constexpr size_t kMaxWriteCount = size_t{1} << 15;
+constexpr size_t kMaxTimelyWriteCount = size_t{1} << 13;
 
 uint32_t get_sequence_number(const Version& version) { return version.logical_counter % kTimelyRank; }
 
@@ -13,21 +14,38 @@ uint32_t get_sequence_number(const Version& version) { return version.logical_co
 
 void SendOrderTracker::record_write(const clock::AssignedVersion& assigned) {
   if (!assigned.is_certain()) max_visible_micros_ = std::max(max_visible_micros_, assigned.max_visible_micros);
-  if (assigned.version.clock_micros > max_visible_micros_) return;
-  writes_.resize(kMaxWriteCount);
+  const bool is_successor = assigned.version.clock_micros > max_visible_micros_;
+  std::vector<Write>& writes = is_successor ? timely_writes_ : writes_;
+  const size_t max_count = is_successor ? kMaxTimelyWriteCount : kMaxWriteCount;
+  writes.resize(max_count);
   const uint32_t sequence_number = get_sequence_number(assigned.version);
-  writes_[sequence_number % kMaxWriteCount] = {sequence_number, assigned.start.version_half_micros != 0,
+  writes[sequence_number & (max_count - 1)] = {sequence_number, assigned.start.version_half_micros != 0,
                                                assigned.start.connection};
 }
 
 bool SendOrderTracker::is_sent_later(const Version& version, const clock::AssignedVersion& assigned) const {
-  if (writes_.empty() || version.writer_id != assigned.version.writer_id ||
+  if (version.writer_id != assigned.version.writer_id ||
       !is_backdated_later(version.logical_counter, assigned.version.logical_counter)) {
     return false;
   }
-  const Write& write = writes_[get_sequence_number(version) % kMaxWriteCount];
-  return write.sequence_number == get_sequence_number(version) &&
-         (!write.has_timestamp || write.connection == assigned.start.connection);
+  const Write* write = find_write(writes_, version);
+  return write != nullptr && (!write->has_timestamp || write->connection == assigned.start.connection);
+}
+
+bool SendOrderTracker::has_same_connection(const Version& version, const clock::AssignedVersion& assigned) const {
+  const uint64_t writer_id = assigned.version.writer_id;
+  if (version.writer_id != writer_id && version.writer_id != get_previous_version(assigned.version).writer_id)
+    return false;
+  if (get_sequence_number(version) == get_sequence_number(assigned.version)) return true;
+  const Write* write = find_write(writes_, version);
+  if (write == nullptr) write = find_write(timely_writes_, version);
+  return write != nullptr && write->connection == assigned.start.connection;
+}
+
+const SendOrderTracker::Write* SendOrderTracker::find_write(const std::vector<Write>& writes, const Version& version) {
+  if (writes.empty()) return nullptr;
+  const Write& write = writes[get_sequence_number(version) % writes.size()];
+  return write.sequence_number == get_sequence_number(version) ? &write : nullptr;
 }
 
 }  // namespace tidemark::coordination

@@ -6,7 +6,7 @@
 
 namespace tidemark::coordination {
 
-// Remembers the connections of one event loop's recent writes, as far as they can overwrite a late one.
+// Remembers the connections of one event loop's recent writes, for the conflict searches of late ones.
 //
 // A driver sends no attempt of a call that has succeeded. So a write that follows another on its connection had not
 // been acknowledged when that started. On any other connection, it may be a stalled attempt of an acknowledged call.
@@ -19,6 +19,10 @@ class SendOrderTracker {
   // thus no other attempts. False for a write that is no longer remembered.
   [[nodiscard]] bool is_sent_later(const Version& version, const clock::AssignedVersion& assigned) const;
 
+  // Whether `version`, which may be that of an overwritten collection's tombstone, belongs to `assigned` or to another
+  // write of its connection. False for another write that is no longer remembered.
+  [[nodiscard]] bool has_same_connection(const Version& version, const clock::AssignedVersion& assigned) const;
+
  private:
   struct Write {
     uint32_t sequence_number = 0;
@@ -26,8 +30,12 @@ class SendOrderTracker {
     const void* connection = nullptr;
   };
 
+  // Returns null if `writes` lacks the sequence number of `version`.
+  static const Write* find_write(const std::vector<Write>& writes, const Version& version);
+
   ClockMicros max_visible_micros_ = 0;  // Of all late writes. A higher version is a successor of each.
   std::vector<Write> writes_;           // By sequence number, modulo the size. Empty until a write is late.
+  std::vector<Write> timely_writes_;    // Likewise, those above max_visible_micros_, which must not evict the others.
 };
 
 }  // namespace tidemark::coordination

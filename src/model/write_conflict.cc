@@ -9,6 +9,7 @@
 #include "model/big_endian.h"
 #include "model/explicit_timestamp.h"
 #include "model/list_element_key.h"
+#include "model/logical_counter.h"
 #include "model/mutation.h"
 #include "model/partition_tombstones.h"
 
@@ -112,6 +113,14 @@ std::vector<ClusteringRange> ConflictDetector::list_row_ranges() const {
   return ranges;
 }
 
+bool ConflictDetector::may_follow_mutation(const Version& version) const {
+  if (version > version_) return true;
+  const bool is_tied = version.clock_micros == version_.clock_micros &&
+                       ((version.logical_counter ^ version_.logical_counter) & kHalfMicrosecond) == 0;
+  return is_tied && has_same_connection_ && !is_explicit_version(version) && !is_ballot_version(version) &&
+         !has_same_connection_(version);
+}
+
 bool ConflictDetector::deletes_range_of(std::string_view clustering_key) const {
   return std::ranges::any_of(deleted_ranges_, [&](const ClusteringRange& range) {
     return range.start <= clustering_key && (range.end.empty() || clustering_key < range.end);
@@ -186,7 +195,7 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
     return;
   }
   check_backdated_deletion(tombstones.get_partition_version());
-  if (const Version& version = tombstones.get_partition_version(); version > version_) {
+  if (const Version& version = tombstones.get_partition_version(); may_follow_mutation(version)) {
     partition_cover_micros_ = version.clock_micros;
     cover_row(static_row_, version);
     add_stored_range("", "", version);
@@ -194,7 +203,7 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
   for (const RangeTombstone& range : tombstones.get_ranges()) {
     const auto row = rows_.lower_bound(range.start);
     if (row != rows_.end() && (range.end.empty() || row->first < range.end)) check_backdated_deletion(range.version);
-    if (range.version > version_) add_stored_range(range.start, range.end, range.version);
+    if (may_follow_mutation(range.version)) add_stored_range(range.start, range.end, range.version);
   }
 }
 
@@ -208,11 +217,11 @@ void ConflictDetector::add_stored_range(std::string_view start, std::string_view
 void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record) {
   RecordReader reader(record);
   const bool deletes_row = row.is_deleted || is_in_deleted_range;
-  if (reader.get_delete_version() > version_) cover_row(row, reader.get_delete_version());
+  if (may_follow_mutation(reader.get_delete_version())) cover_row(row, reader.get_delete_version());
   if (!row.cells.empty()) check_backdated_deletion(reader.get_delete_version());
   for (Cell stored; reader.read_cell(stored);) {
     if (is_explicit_version(stored.version)) add_backdated_cell(row, stored);
-    if (stored.version <= version_) continue;
+    if (!may_follow_mutation(stored.version)) continue;
     has_higher_version_ |= deletes_row;
     if (deletes_row && !stored.is_tombstone) record_override(stored.version);
     add_stored_cell(row, stored);

@@ -44,6 +44,10 @@ class ConflictDetector {
   // Makes each deletion or assignment with an explicit timestamp of at least `min_micros` a concurrent write.
   void count_backdated_deletions(ClockMicros min_micros) { min_backdated_micros_ = min_micros; }
 
+  // Makes each write with the mutation's timestamp count like one with a higher version, unless `has_same_connection`
+  // holds for it. The counters of different connections do not show which of two such calls was sent first.
+  void count_tied_writes(SendOrder has_same_connection) { has_same_connection_ = std::move(has_same_connection); }
+
   // The rows that the mutation writes or deletes, ordered by their starts. They may overlap.
   [[nodiscard]] std::vector<ClusteringRange> list_row_ranges() const;
 
@@ -94,6 +98,8 @@ class ConflictDetector {
     ClockMicros cover_micros = kNeverMicros;  // Of the first higher tombstone.
   };
 
+  // Whether the write with `version` is above the mutation, or counts as such because of count_tied_writes.
+  [[nodiscard]] bool may_follow_mutation(const Version& version) const;
   [[nodiscard]] bool deletes_range_of(std::string_view clustering_key) const;
   void add_stored_tombstones(std::string_view record);
   void add_stored_range(std::string_view start, std::string_view end, const Version& version);
@@ -114,6 +120,7 @@ class ConflictDetector {
   Version version_;
   ClockMicros max_micros_;
   SendOrder is_sent_later_;
+  SendOrder has_same_connection_;
   ClockMicros min_backdated_micros_ = kNeverMicros;
   bool is_conditional_ = false;
   bool deletes_partition_ = false;

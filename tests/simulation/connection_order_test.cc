@@ -74,6 +74,15 @@ TEST_F(ConnectionOrderTest, EvictedWritesRefuseOnlyMixedWrites) {
   EXPECT_FALSE(try_write(*receive_request(timestamp_micros), 1));
 }
 
+// K1272.
+TEST_F(ConnectionOrderTest, EvictedDeleteRefusesOnlyWritesOfItsPartition) {
+  const int64_t timestamp_micros = read_timestamp();
+  const StampPointer deletion = receive_request(timestamp_micros);
+  ASSERT_TRUE(try_write(*deletion, 0, /*is_delete=*/true));
+  for (uint64_t hash = 1; hash < 3000; ++hash) ASSERT_TRUE(try_write(*receive_request(timestamp_micros), hash)) << hash;
+  EXPECT_FALSE(try_write(*receive_request(timestamp_micros), 0));
+}
+
 // F9.
 TEST_F(ConnectionOrderTest, UncertainArrivalMakesOnlyUnstampedRequestLate) {
   EXPECT_FALSE(receive_request(std::nullopt, 200ms)->get_version().value().is_certain());

@@ -218,6 +218,12 @@ absl::Status ClientRequest::count_compiled_statement(const CompiledStatement& co
   return make_error(ErrorCode::kOverloaded, "Other statements hold the node's memory for large types and results");
 }
 
+bool ClientRequest::try_order_write(const Version& version, std::span<const uint64_t> partition_hashes) {
+  is_inverted_ = !stamp.try_order_write(version, partition_hashes);
+  if (!is_inverted_ && write_id_ == 0) write_id_ = client->unanswered_writes.add_write();
+  return !is_inverted_;
+}
+
 void ClientRequest::finish_request(const absl::Status& status, size_t response_bytes) {
   LoopState& loop = client->loop;
   const MonotonicTime now = loop.scheduler.get_time();
@@ -231,6 +237,7 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
   if (!status.ok() && get_error_code(status) == ErrorCode::kWriteTimeout) stamp.retain_write();
+  if (write_id_ != 0) client->unanswered_writes.remove_write(write_id_);
   RequestSequencer::Result result;
   if (statement != nullptr && statement->schema_statement != nullptr) {
     const auto* use = std::get_if<UseKeyspace>(statement->schema_statement.get());
@@ -255,6 +262,7 @@ void ClientRequest::send_encoded_error(const absl::Status& error, std::string_vi
     return send_delayed_refusal(error);
   }
   finish_request(error, 0);
+  if (is_inverted_) return client->send_error_after_writes(stream_id, body);
   client->send_frame(stream_id, Opcode::kError, body);
 }
 

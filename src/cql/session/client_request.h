@@ -14,6 +14,7 @@
 #include "cql/session/compiled_statement.h"
 #include "cql/session/request_sequencer.h"
 #include "cql/session/request_stamper.h"
+#include "cql/session/unanswered_writes.h"
 
 namespace tidemark::cql {
 
@@ -77,9 +78,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   [[nodiscard]] Duration get_processing_time() const override;
   std::optional<clock::AssignedVersion> get_version() override { return stamp.get_version(); }
   absl::StatusOr<Duration> check_timestamp(bool is_write) override;
-  bool try_order_write(const Version& version, std::span<const uint64_t> partition_hashes) override {
-    return stamp.try_order_write(version, partition_hashes);
-  }
+  bool try_order_write(const Version& version, std::span<const uint64_t> partition_hashes) override;
   [[nodiscard]] std::optional<IncrementId> get_request_id() const override { return request_id; }
   bool try_start_list_accesses(const ListAccesses& accesses, Task retry) override;
   void mark_write_submitted(ListAccess::Kind kind) override;
@@ -109,6 +108,8 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   void finish_request(const absl::Status& status, size_t response_bytes);
 
   const RequestSequencer::RequestId sequence_id_;
+  UnansweredWrites::WriteId write_id_ = 0;  // Nonzero once try_order_write has succeeded.
+  bool is_inverted_ = false;                // try_order_write has failed.
   bool has_footprint_ = false;
   bool has_short_deadline_ = false;  // It is a conditional write or a schema change.
   Duration queue_delay_{};           // From its decoding to its latest dequeuing.

@@ -65,6 +65,14 @@ void ClientState::send_delayed_refusal(StreamId stream_id, const absl::Status& e
   if (!refusal_timer_.is_running()) refusal_timer_.start_timer(kRefusalDelay);
 }
 
+void ClientState::send_error_after_writes(StreamId stream_id, std::string_view body) {
+  pending_bytes += body.size();
+  unanswered_writes.run_after_writes([this, stream_id, body = std::string(body)] {
+    pending_bytes -= body.size();
+    send_frame(stream_id, Opcode::kError, body);
+  });
+}
+
 void ClientState::flush_delayed_refusals() {
   pending_bytes -= refused_stream_ids_.size() * sizeof(StreamId);
   const std::string body = encode_error(refusal_error_);

@@ -13,6 +13,7 @@
 #include "cql/session/request_sequencer.h"
 #include "cql/session/request_stamper.h"
 #include "cql/session/stale_id_tracker.h"
+#include "cql/session/unanswered_writes.h"
 
 namespace tidemark::cql {
 
@@ -31,6 +32,9 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   // Sends `error` once a speculative attempt on another node has had time to succeed. A driver that has no host left
   // for a retry fails the request without waiting for that attempt. The latest `error` answers all that wait.
   void send_delayed_refusal(StreamId stream_id, const absl::Status& error);
+  // Sends the error `body` once the present unanswered_writes have been answered. A retry is then late and finds them
+  // in its conflict search, whereas an immediate one could succeed on another connection against the order of sending.
+  void send_error_after_writes(StreamId stream_id, std::string_view body);
   // As those of Session.
   void take_output(std::string& buffer);
   void release_output();
@@ -86,6 +90,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   LoopState& loop;
   RequestStamper stamper{loop.database, loop.read_wall_clock};
   RequestSequencer sequencer;
+  UnansweredWrites unanswered_writes;
   MonotonicTime arrival_time;      // Of the bytes that are being handled, on the hardware clock.
   Duration arrival_uncertainty{};  // They may have arrived this much earlier.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -22,20 +23,28 @@ class OrderedWrites {
   // Whether `position` and that of a write to one of the partitions have their versions against the order of arrival.
   [[nodiscard]] bool has_inversion(const Position& position, std::span<const uint64_t> partition_hashes) const {
     if (!is_below(position, max_position_)) return false;
-    return is_below(position, max_evicted_position_) || std::ranges::any_of(writes_, [&](const Write& write) {
-             const Position& other = write.position;
-             return other.request_index != position.request_index &&
-                    (other.request_index < position.request_index) != (other.version < position.version) &&
-                    std::ranges::find(partition_hashes, write.partition_hash) != partition_hashes.end();
-           });
+    const auto is_below_evicted_write = [&](uint64_t hash) {
+      const auto evicted = evicted_positions_.find(hash);
+      return evicted != evicted_positions_.end() && is_below(position, evicted->second);
+    };
+    if (is_below(position, max_evicted_position_) || std::ranges::any_of(partition_hashes, is_below_evicted_write))
+      return true;
+    return std::ranges::any_of(writes_, [&](const Write& write) {
+      const Position& other = write.position;
+      return other.request_index != position.request_index &&
+             (other.request_index < position.request_index) != (other.version < position.version) &&
+             std::ranges::find(partition_hashes, write.partition_hash) != partition_hashes.end();
+    });
   }
 
-  // Keeps at least the last `min_count` pairs of a write and a partition, and at most twice as many. The evicted writes
-  // count as writes of every partition.
-  void add_write(const Position& position, std::span<const uint64_t> partition_hashes, size_t min_count) {
+  // Keeps at least the last `min_count` pairs of a write and a partition, and at most twice as many. Evicted writes
+  // leave one position for each of up to `max_partition_count` partitions. Beyond that they count as writes of every
+  // partition.
+  void add_write(const Position& position, std::span<const uint64_t> partition_hashes, size_t min_count,
+                 size_t max_partition_count) {
     raise_position(max_position_, position);
     for (const uint64_t hash : partition_hashes) {
-      if (writes_.size() >= 2 * min_count) evict_writes(writes_.size() - min_count);
+      if (writes_.size() >= 2 * min_count) evict_writes(writes_.size() - min_count, max_partition_count);
       writes_.push_back({hash, position});
     }
   }
@@ -55,14 +64,19 @@ class OrderedWrites {
                     std::max(max_position.version, position.version)};
   }
 
-  void evict_writes(size_t count) {
-    for (size_t index = 0; index < count; ++index) raise_position(max_evicted_position_, writes_[index].position);
+  void evict_writes(size_t count, size_t max_partition_count) {
+    for (const Write& write : std::span(writes_).first(count)) {
+      const bool has_entry =
+          evicted_positions_.size() < max_partition_count || evicted_positions_.contains(write.partition_hash);
+      raise_position(has_entry ? evicted_positions_[write.partition_hash] : max_evicted_position_, write.position);
+    }
     writes_ = {writes_.begin() + count, writes_.end()};
   }
 
   absl::InlinedVector<Write, 1> writes_;
-  Position max_position_;  // These two are the maxima of each member.
-  Position max_evicted_position_;
+  Position max_position_;                                      // These three are the maxima of each member.
+  absl::flat_hash_map<uint64_t, Position> evicted_positions_;  // By partition hash.
+  Position max_evicted_position_;                              // Of the other evicted writes.
 };
 
 }  // namespace tidemark::cql

@@ -11,6 +11,8 @@ using clock::TimestampVerdict;
 // The partitions that each OrderedWrites remembers, besides one for each unanswered request.
 constexpr size_t kMinTiedWriteCount = 256;
 constexpr size_t kMinMixedWriteCount = 32;
+// The further partitions that a TimestampGroup distinguishes. The sets of mixed writes never end, and distinguish none.
+constexpr size_t kMaxTiedPartitionCount = 16384;
 
 absl::Status make_timestamp_error(TimestampVerdict verdict, int64_t timestamp_micros, Duration age, bool is_write) {
   const std::string difference = fmt::format(
@@ -75,8 +77,8 @@ bool RequestStamp::try_order_write(const Version& version, std::span<const uint6
   const auto has_inversion = [&](const OrderedWrites& writes) {
     return writes.has_inversion(position, partition_hashes);
   };
-  const auto add_write = [&](OrderedWrites& writes, size_t min_count) {
-    writes.add_write(position, partition_hashes, min_count + stamper_.stamp_count_);
+  const auto add_write = [&](OrderedWrites& writes, size_t min_count, size_t max_partition_count = 0) {
+    writes.add_write(position, partition_hashes, min_count + stamper_.stamp_count_, max_partition_count);
   };
   if (!timestamp_micros_) {
     if (has_inversion(stamper_.preceding_writes_)) return false;
@@ -86,7 +88,7 @@ bool RequestStamp::try_order_write(const Version& version, std::span<const uint6
   if (has_inversion(group_->second.writes) ||
       (precedes_unstamped_request_ && has_inversion(stamper_.unstamped_writes_)))
     return false;
-  add_write(group_->second.writes, kMinTiedWriteCount);
+  add_write(group_->second.writes, kMinTiedWriteCount, kMaxTiedPartitionCount);
   if (precedes_unstamped_request_) add_write(stamper_.preceding_writes_, kMinMixedWriteCount);
   has_ordered_write_ = true;
   return true;

@@ -10,6 +10,7 @@ import pytest
 
 from support.cluster import LocalCluster, open_cluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
+from support.native_client import Opcode
 from support.promises import check_promise, mark_open_bug
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
 
@@ -96,11 +97,76 @@ def test_explicit_timestamp_after_acknowledgement_wins_with_lagging_clock(shared
             check_promise(run_statement(shared_cluster, 0, make_select(key)), [], f"the deleted row {key}")
 
 
-@mark_open_bug("K1122")
 def test_late_attempt_does_not_undo_late_write_with_its_timestamp(shared_cluster: LocalCluster) -> None:
+    """K1122."""
     timestamp_micros = get_wall_micros(-0.2)
     with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[0]) as other_client:
         for value in ("first", "last"):
             client.execute_statement(make_insert(400, value), timestamp_micros=timestamp_micros)
         get_outcome(other_client.send_statement(make_insert(400, "first"), timestamp_micros=timestamp_micros))
     check_promise(run_statement(shared_cluster, 0, make_select(400)), [("last",)], "the row after another attempt")
+
+
+@pytest.mark.parametrize(
+    ("key", "first_text", "last_text", "expected_rows"),
+    [
+        (600, make_insert(600, "first"), make_insert(600, "last"), [("last",)]),
+        (601, f"BEGIN BATCH {make_delete(-1)}; {make_insert(601, 'first')}; APPLY BATCH", make_delete(601), []),
+    ],
+    ids=["value", "batch"],
+)
+def test_attempt_with_rank_of_other_partition_does_not_undo_tied_write(
+    shared_cluster: LocalCluster, key: int, first_text: str, last_text: str, expected_rows: list[Any]
+) -> None:
+    """K1271. The connections share an event loop, so the repeated attempt gets the highest counter."""
+    with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[0]) as other_client:
+        timestamp_micros = get_wall_micros(0.2)
+        unrelated_write = other_client.send_statement(make_insert(-2, "other"), timestamp_micros=timestamp_micros)
+        # The second write is late, and must still succeed after the timely one of its own connection.
+        for text in (first_text, last_text):
+            client.execute_statement(text, timestamp_micros=timestamp_micros)
+        unrelated_write.result(30)
+        get_outcome(other_client.send_statement(first_text, timestamp_micros=timestamp_micros))
+    check_promise(run_statement(shared_cluster, 0, make_select(key)), expected_rows, "the row after another attempt")
+
+
+@pytest.mark.parametrize("is_delete_stamped", [True, False])
+def test_retry_of_refused_write_is_not_lost(shared_cluster: LocalCluster, is_delete_stamped: bool) -> None:
+    """K1270."""
+    with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[1]) as other_client:
+        for key in range(700 + 10 * is_delete_stamped, 703 + 10 * is_delete_stamped):
+            timestamp_micros = get_wall_micros()
+            deletion = (
+                client.stamp_statement(make_delete(key), timestamp_micros=timestamp_micros)
+                if is_delete_stamped
+                else client.make_unstamped_frame(make_delete(key))
+            )
+            insertion = client.stamp_statement(make_insert(key, "last"), timestamp_micros=timestamp_micros)
+            client.send_bytes(deletion[0] + insertion[0])
+            if (outcome := get_outcome(insertion[1])) != ACKNOWLEDGED:
+                retry = other_client.send_statement(make_insert(key, "last"), timestamp_micros=timestamp_micros)
+                outcome = get_outcome(retry)
+            check_pair(shared_cluster, key, [get_outcome(deletion[1]), outcome], [("last",)])
+
+
+def test_retry_of_delete_does_not_undo_tied_insert(shared_cluster: LocalCluster) -> None:
+    """K1270. If the INSERT reaches the replicas first, the DELETE that precedes it is refused, and is then retried."""
+    with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[1]) as other_client:
+        timestamp_micros = get_wall_micros()
+        client.execute_statement(make_insert(720, "last"), timestamp_micros=timestamp_micros)
+        get_outcome(other_client.send_statement(make_delete(720), timestamp_micros=timestamp_micros))
+    check_promise(run_statement(shared_cluster, 0, make_select(720)), [("last",)], "the row after the retry")
+
+
+@mark_open_bug("K1273")
+def test_overlapping_attempt_does_not_undo_write_with_its_timestamp(shared_cluster: LocalCluster) -> None:
+    with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[0]) as other_client:
+        for key in range(800, 805):
+            timestamp_micros = get_wall_micros(0.8)  # All three attempts are held, and thus timely.
+            futures = [
+                client.send_statement(make_insert(key, value), timestamp_micros=timestamp_micros)
+                for value in ("first", "last")
+            ]
+            send_pipeline(client, client.make_frame(Opcode.OPTIONS, b""))  # Its answer follows their arrival.
+            get_outcome(other_client.send_statement(make_insert(key, "first"), timestamp_micros=timestamp_micros))
+            check_pair(shared_cluster, key, [get_outcome(future) for future in futures], [("last",)])

@@ -172,10 +172,10 @@ def test_write_that_a_newer_one_has_overtaken_is_refused(shared_cluster: LocalCl
 @pytest.mark.parametrize("is_insert_late", [False, True])
 def test_delete_beats_insert_with_the_same_timestamp(shared_cluster: LocalCluster, is_insert_late: bool) -> None:
     """K381. The two use different nodes, or the insert follows the delete's answer as a speculative attempt does."""
-    keys = range(100, 112)
+    deleted_keys = []
     with ExitStack() as stack:
         clients = [stack.enter_context(StampedClient(node)) for node in shared_cluster.nodes]
-        for key in keys:
+        for key in range(100, 112):
             deleter, inserter = clients[key % 3], clients[(key + 1 + key // 3 % 2) % 3]
             timestamp_micros = get_wall_micros()
             # Release 0.5 raised the version of each further request with the same timestamp.
@@ -185,8 +185,14 @@ def test_delete_beats_insert_with_the_same_timestamp(shared_cluster: LocalCluste
             if is_insert_late:
                 deletion.result(30)
             get_outcome(inserter.send_statement(make_insert(key, "tied"), timestamp_micros=timestamp_micros))
-            deletion.result(30)
-    check_promise([key for key in keys if run_statement(shared_cluster, 0, make_select(key))], [], "the deleted rows")
+            outcome = get_outcome(deletion)
+            if outcome == ACKNOWLEDGED:
+                deleted_keys.append(key)
+            else:  # A stall has made it late, and the insert has overtaken it.
+                check_promise("was delayed" in str(outcome), True, f"the error {outcome} is that of a late write")
+    assert deleted_keys
+    remaining_keys = [key for key in deleted_keys if run_statement(shared_cluster, 0, make_select(key))]
+    check_promise(remaining_keys, [], "the deleted rows")
 
 
 def test_tied_writes_of_a_connection_are_ordered_as_sent_or_refused(shared_cluster: LocalCluster) -> None:
