@@ -98,11 +98,13 @@ bool exceeds_double_range(std::string_view token) {
 }
 
 // The parser refuses a number that exceeds the range of a double, although a varint or decimal can hold it. Replaces
-// each in `masked_text`, a copy of `text`, with a padded kNumberPlaceholder, and returns the originals.
-std::vector<std::string_view> mask_large_numbers(std::string_view text, std::string& masked_text) {
+// each in `masked_text`, a copy of `text`, with a padded kNumberPlaceholder, and returns the originals. Stops once they
+// exceed `max_term_count`, since the parser then refuses the document.
+std::vector<std::string_view> mask_large_numbers(std::string_view text, size_t max_term_count,
+                                                 std::string& masked_text) {
   std::vector<std::string_view> numbers;
   bool is_in_string = false;
-  for (size_t offset = 0; offset < text.size();) {
+  for (size_t offset = 0; offset < text.size() && numbers.size() <= max_term_count;) {
     if (is_in_string || kNumberCharacters.find(text[offset]) == std::string_view::npos) {
       is_in_string ^= text[offset] == '"';
       offset += text[offset] == '\\' ? 2 : 1;
@@ -233,7 +235,7 @@ absl::StatusOr<Term> parse_json(std::string_view text, size_t max_term_count) {
     if (builder.get_overflow_end_offset() == 0) return term;
   }
   std::string masked_text(text);
-  const std::vector<std::string_view> numbers = mask_large_numbers(text, masked_text);
+  const std::vector<std::string_view> numbers = mask_large_numbers(text, max_term_count, masked_text);
   return TermBuilder(max_term_count, numbers).build_term(masked_text);
 }
 
