@@ -27,6 +27,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [One removal time for TRUNCATE and DROP](removal-time.md)
 - [Round trips of schema statements](schema-round-trips.md)
 - [USING TIMESTAMP: purging waits, and origins check nothing](explicit-timestamps.md)
+- [Attempts of writes with equal timestamps](tied-attempts.md)
 - [The order of one connection's writes](connection-order.md)
 - [Mutations that do not depend on their attempt](attempt-independent-mutations.md)
 

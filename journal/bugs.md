@@ -10,7 +10,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K3](bugs/K3-resend-on-new-connection.md) | An old resend takes effect as a connection's first request | fixed | `tests/regression/write_order/test_write_order.py::test_resend_on_new_connection_has_no_effect` |
 | [K4](bugs/K4-client-clock-step.md) | An acknowledged write loses after a backward step of the client's clock | fixed | `tests/regression/write_order/test_write_order.py::test_write_after_backward_step_wins_or_fails` |
 | [K5](bugs/K5-waiting-conditional-write.md) | A waiting conditional write undoes a later delete | fixed | `tests/regression/conditional_writes/test_conditional_order.py::test_conditional_write_that_fails_over_undoes_no_later_write` |
-| [K6](bugs/K6-stalled-schema-statement.md) | A stalled schema statement undoes a later one | fixed | `tests/regression/truncation/test_delayed_statements.py::test_statements_stalled_by_partition_undo_nothing`, `tests/regression/truncation/test_delayed_statements.py::test_briefly_delayed_truncate_keeps_overlapping_write`, `tests/regression/truncation/test_delayed_statements.py::test_briefly_delayed_drop_keeps_overlapping_write` |
+| [K6](bugs/K6-stalled-schema-statement.md) | A stalled schema statement undoes a later one | partly fixed | `tests/regression/truncation/test_delayed_statements.py::test_statements_stalled_by_partition_undo_nothing`, `tests/regression/truncation/test_delayed_statements.py::test_briefly_delayed_truncate_keeps_overlapping_write`, `tests/regression/truncation/test_delayed_statements.py::test_briefly_delayed_drop_keeps_overlapping_write` |
 | [K7](bugs/K7-truncated-log-segment.md) | A truncated log segment discards the disk | fixed | `tests/regression/damage/test_truncated_logs.py`, `SegmentedLogTest.DetectsEveryMissingOrTruncatedSegment` |
 | [K8](bugs/K8-damaged-last-entry.md) | Damage to every copy of the last entry goes unnoticed | fixed | `tests/regression/damage/test_truncated_logs.py::test_damaged_last_entry_is_not_lost_silently` |
 | [K9](bugs/K9-blocked-repair.md) | A repair waits forever for a lagging, empty or lost replica | partly fixed | `tests/regression/damage/test_blocked_repairs.py` |
@@ -62,7 +62,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K55](bugs/K55-read-error-as-missing-file.md) | A read error on the disk id discards all replicas | fixed | `tests/regression/damage/test_read_errors.py` |
 | [K56](bugs/K56-applied-conditional-write-lost.md) | An applied conditional write loses to the plain write that it read | fixed | `tests/regression/conditional_writes/test_conditional_order.py::test_lock_that_a_plain_delete_releases_is_granted_once` |
 | [K57](bugs/K57-read-older-than-conditional-result.md) | A read is older than the preceding conditional result | fixed | `tests/regression/conditional_writes/test_conditional_order.py::test_read_is_not_older_than_a_refused_condition` |
-| [K58](bugs/K58-serial-read-does-not-settle.md) | A SERIAL read does not settle a write that timed out at the client | fixed | `tests/regression/conditional_writes/test_conditional_order.py::test_serial_read_settles_a_write_at_a_paused_coordinator` |
+| [K58](bugs/K58-serial-read-does-not-settle.md) | A SERIAL read does not settle a write that timed out at the client | partly fixed | `tests/regression/conditional_writes/test_conditional_order.py::test_serial_read_settles_a_write_at_a_paused_coordinator` |
 | [K59](bugs/K59-slow-link-versions.md) | Wide clock bounds put a node's versions in the future | fixed | `tests/regression/write_order/test_slow_link_versions.py::test_insert_beside_slow_links_loses_to_later_delete` |
 | [K60](bugs/K60-idle-connection.md) | The drift allowance of an idle connection has no bound | fixed | `tests/regression/write_order/test_write_order.py::test_idle_time_hides_no_delay` |
 | [K61](bugs/K61-resent-list-write.md) | A second attempt restores or destroys a list element | fixed | `tests/regression/lists/test_list_order.py::test_delayed_attempt_keeps_later_edit` |
@@ -299,7 +299,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K292](bugs/K292-delay-taken-for-clock-correction.md) | A lasting delay is taken for the correction of a clock that is ahead | fixed | `tests/regression/write_order/test_delay_of_clock_ahead.py` |
 | [K293](bugs/K293-merged-role-keeps-old-connections.md) | After a merge, a dropped role's connection acts as its successor | fixed | `tests/regression/recovery/test_forked_catalogs.py::test_frozen_copy_changes_no_role` |
 | [K294](bugs/K294-restore-omits-global-grants.md) | A restore of a cluster omits the grants on all keyspaces of a role that was restored before | fixed | `tests/regression/backup/test_restore_of_global_grants.py` |
-| [K295](bugs/K295-delete-of-lagging-client-is-undone.md) | A delayed insert undoes the later delete of a client whose clock is behind | impossible | `tests/regression/write_order/test_delete_of_lagging_client.py` |
+| [K295](bugs/K295-delete-of-lagging-client-is-undone.md) | A delayed insert undoes the later delete of a client whose clock is behind | open | `tests/regression/write_order/test_delete_of_lagging_client.py` |
 | [K296](bugs/K296-conditional-writes-beside-static-list.md) | Conditional writes and list edits without a common cell still run in turn, and most fail | partly fixed | `tests/regression/pipelining/test_static_list_edit_load.py` |
 | [K297](bugs/K297-truncate-splits-interrupted-batch.md) | A stalled TRUNCATE erases part of a later logged batch whose coordinator fails | fixed | `tests/regression/truncation/test_interrupted_batch_beside_truncate.py`, and `FencedPartTest` in `tests/unit/batch/batch_writer_test.cc` |
 | [K298](bugs/K298-lost-removal-discards-returning-copy.md) | A returning node's lost removal gives up its copy without confirmation | fixed | `tests/regression/recovery/test_return_with_lost_removal.py` |
@@ -387,7 +387,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K380](bugs/K380-fast-client-is-reordered.md) | A client whose clock is ahead loses its deletes to its own earlier inserts | fixed | `tests/fault/test_client_clocks.py::test_fast_client_keeps_its_order_across_nodes` |
 | [K381](bugs/K381-equal-timestamps-lose-deletes.md) | With the documented Node.js settings, a delete loses to an insert of the same millisecond | fixed | `tests/regression/write_order/test_write_order.py::test_delete_beats_insert_with_the_same_timestamp`, `tests/regression/write_order/test_write_order.py::test_tied_writes_of_a_connection_are_ordered_as_sent_or_refused` |
 | [K382](bugs/K382-implausible-timestamp-overwrites.md) | A write with the protocol timestamp 1 overwrites live rows | fixed | `tests/fault/test_client_clocks.py::test_implausible_timestamp_is_refused` |
-| [K383](bugs/K383-restore-returns-access.md) | A restore returns access to a revoked or dropped role | fixed | `tests/regression/backup/test_restore_of_withdrawn_access.py` |
+| [K383](bugs/K383-restore-returns-access.md) | A restore returns access to a revoked or dropped role | partly fixed | `tests/regression/backup/test_restore_of_withdrawn_access.py` |
 | [K384](bugs/K384-written-back-value-erases-field.md) | After `ALTER TYPE ... ADD`, a running Python client erases the new field | fixed | `tests/regression/prepared_statements/test_incomplete_user_type_value.py` |
 | [K385](bugs/K385-torn-partition-read.md) | An aggregate, or one page, shows half of a batch in one partition | fixed | `tests/regression/cql/test_large_partition_isolation.py`, `tests/unit/cql/partition_isolation_test.cc` |
 | [K386](bugs/K386-late-attempt-revives-expired-row.md) | A late attempt revives an expired row | fixed | `tests/fault/test_client_clocks.py::test_ttl_counts_from_the_timestamp` |
@@ -481,19 +481,121 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K930](bugs/K930-restore-tears-batch-between-truncations.md) | A restore tears a logged batch between two truncations | fixed | `RacingBatchTest.IsRestoredWholeBetweenTwoTruncations` |
 | [K931](bugs/K931-recovery-continues-in-wrong-store-format.md) | A recovery continues a truncated table in a store that lacks its rows | fixed | `tests/regression/recovery/test_recovery_of_tables.py::test_floors_and_fences_of_lost_changes_block_nothing` |
 | [K950](bugs/K950-restore-lacks-undecided-generation.md) | A restore lacks a generation that was decided during the last round | fixed | `ArchiverTest.EndsBeforeAWriteToAGenerationThatItDoesNotKnow` |
-| [K975](bugs/K975-restore-through-previous-release.md) | A restore through nodes of release 0.5 breaks a counter table | fixed | `tests/upgrade/test_backup_releases.py::test_previous_release_takes_no_schema_of_format_5` |
+| [K975](bugs/K975-restore-through-previous-release.md) | A restore through nodes of release 0.5 breaks a counter table | fixed | `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target` |
 | [K932](bugs/K932-archiver-waits-for-idle-shards.md) | The archiver waits 40 s for idle shards | fixed | `tests/integration/test_tenant_move.py` |
-| [K951](bugs/K951-restore-takes-wall-time-for-cluster-time.md) | A restore takes a wall clock time for a cluster time | fixed | `ArchiverTest.TimesAreThoseOfTheWallClocks` |
-| [K952](bugs/K952-delayed-serial-read-is-invalid.md) | A delayed `SERIAL` read gets `Invalid` | open | None |
+| [K951](bugs/K951-restore-takes-wall-time-for-cluster-time.md) | A restore takes a wall clock time for a cluster time | fixed | `ArchiverTest.TimesOfForgottenEpochsAreRefused` |
+| [K952](bugs/K952-delayed-serial-read-is-invalid.md) | A delayed `SERIAL` read gets `Invalid` | fixed | `tests/regression/write_order/test_delayed_serial_read.py` |
 | [K953](bugs/K953-schema-statements-exceed-java-timeout.md) | Three schema statements exceed the Java driver's default timeout | open | None |
-| [K980](bugs/K980-feed-enabling-lost-in-recovery.md) | A window lacks changes after a recovery has lost the enabling of its feed | fixed | `tests/fault/test_archive_faults.py::test_recovery_ends_the_series` |
+| [K980](bugs/K980-feed-enabling-lost-in-recovery.md) | A window lacks changes after a recovery has lost the enabling of its feed | reverted with its feature | None |
 | [K870](bugs/K870-pipelined-conditions-reordered-by-recreation.md) | Pipelined conditional writes change their order if the table is created again | fixed | `RowAccessTest.RowIsTheSameAfterItsTableIsCreatedAgain` |
-| [K977](bugs/K977-stale-quota-verdict.md) | A node that missed the end of a storage quota calls writes invalid | fixed | `test_node_that_missed_the_end_of_a_quota_does_not_call_a_write_invalid` |
-| [K978](bugs/K978-restored-ledger-undercounts.md) | A node with a restored disk does not count its next requests | fixed | `test_node_with_restored_disk_counts_its_next_requests` |
-| [K979](bugs/K979-size-from-one-sample.md) | `stored_bytes` is wrong by a factor of 70 for data that compresses unevenly | fixed | `test_size_is_right_when_parts_of_a_partition_compress_differently` |
-| [K1000](bugs/K1000-feed-orders-simultaneous-list-elements.md) | The change feed can misorder list elements of one microsecond | open | none |
+| [K977](bugs/K977-stale-quota-verdict.md) | A node that missed the end of a storage quota calls writes invalid | reverted with its feature | None |
+| [K978](bugs/K978-restored-ledger-undercounts.md) | A node with a restored disk does not count its next requests | reverted with its feature | None |
+| [K979](bugs/K979-size-from-one-sample.md) | `stored_bytes` is wrong by a factor of 70 for data that compresses unevenly | reverted with its feature | None |
+| [K1000](bugs/K1000-feed-orders-simultaneous-list-elements.md) | The change feed can misorder list elements of one microsecond | reverted with its feature | None |
 | [K976](bugs/K976-absent-node-stalls-archive.md) | Archives and feeds stall after a recovery with an absent node | open | None |
 | [K871](bugs/K871-regional-read-trusts-visible-vector.md) | A regional read accepts rows that precede an acknowledged write | fixed | `simulation_membership_seeds`, and a planted bug |
 | [K1001](bugs/K1001-refused-repetition-keeps-reservation.md) | A finished batch keeps its reservation if its repetition is refused | fixed | `simulation_cql_order_seeds` |
-| [K1002](bugs/K1002-restore-takes-a-later-type.md) | A restore gives a dropped table a later type of the same name | partly fixed | `tests/integration/test_archive.py` |
-| [K1003](bugs/K1003-ttl-ends-early-after-clock-restart.md) | A TTL can end early just after the time servers restart | open | none |
+| [K1002](bugs/K1002-restore-takes-a-later-type.md) | A restore gives a dropped table a later type of the same name | fixed | `tests/integration/test_archive.py::test_restore_reproduces_every_state`, which showed it in some runs; `KeyspaceTest.TypeDropFinishesAnAbandonedTableDropInAKeyspaceWithHistory` |
+| [K1003](bugs/K1003-ttl-ends-early-after-clock-restart.md) | A TTL can end early just after the time servers restart | fixed | `ClockTest.OverlappingRestartsBesideALaggingWallClockDoNotAdvanceTheClusterTime` |
+| [F1](bugs/F1-interrupted-change-is-not-enforced.md) | Nobody finishes an `ALTER` or `REVOKE` whose coordinator fails | fixed | `SchemaRaceTest.ReplicasEnforceAnInterruptedTableChange`, `SchemaRaceTest.ReplicasEnforceAnInterruptedFieldAddition`, `SchemaRaceTest.ReplicasEnforceAnInterruptedRestrictionWhileTheRoleKeepsChanging` in `tests/unit/cql/schema_race_test.cc`; the `catalog` and `roles` simulations |
+| [F2](bugs/F2-repeated-batch-beats-later-write.md) | A repeated logged batch beats its connection's later write | fixed | `ConnectionOrderTest.RepeatedBatchDoesNotOutrankLaterWrite` |
+| [F3](bugs/F3-read-between-tied-writes.md) | A request between two writes with equal timestamps disables their check | fixed | `tests/regression/write_order/test_connection_order.py`, `simulation_cql_timestamp_seeds` |
+| [F4](bugs/F4-stamped-delete-loses-to-unstamped-insert.md) | A write with a timestamp loses to its connection's earlier write without one | fixed | `tests/regression/write_order/test_connection_order.py`, `simulation_cql_timestamp_seeds` |
+| [F5](bugs/F5-update-by-index-shifts-after-expiry.md) | One update by index overwrites two elements if another expires between its attempts | fixed | `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterExpiry`, `RepeatedUpdateByIndexSparesElementAfterOwnExpiry` and `LateUpdateByIndexIsRefusedOnlyIfExpiryShiftsIt` |
+| [F6](bugs/F6-update-by-index-shifts-after-backdated-write.md) | One update by index overwrites two elements after a write USING TIMESTAMP | partly fixed | `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend`, `BackdatedDeletionTest` |
+| [F7](bugs/F7-delayed-attempt-gets-later-default-ttl.md) | An acknowledged row expires, because a delayed attempt gets a later default TTL | fixed | `DelayedStatementTest.RepeatedWriteDoesNotGetLaterDefaultTtl` |
+| [F8](bugs/F8-conditional-write-undoes-list-removal.md) | A delayed conditional write undoes a later removal from a list | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterRemoval`, `ConditionalAssignmentDoesNotUndoLaterDeletionByIndex` |
+| [F9](bugs/F9-paused-node-dates-unstamped-write-late.md) | A write without a timestamp is dated by a later request's arrival | partly fixed | `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.UncertainArrivalMakesOnlyUnstampedRequestLate` |
+| [F10](bugs/F10-evicted-replica-votes-again.md) | An evicted replica votes again, and returns deleted rows | fixed | `EvictionCoversUnannouncedMove` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
+| [F11](bugs/F11-evicted-replica-deletes-last-intact-copy.md) | A returning evicted replica deletes the last intact copy of rows | fixed | `DamagedPeersTest` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
+| [F12](bugs/F12-schema-listing-omits-tables.md) | `system_schema` omits tables without an error | fixed | `CatalogReaderTest.PagesListEveryTableInAnyOrderOfTheCatalogsReplies` |
+| [F13](bugs/F13-refutation-misses-lower-write.md) | A conditional list edit is refuted by a state that no serial order has | fixed | `DelayedStatementTest.RefutationOfListEditSeesLowerWrite`, `RefutationOfOvertakenWriteSeesLowerWrite` |
+| [F14](bugs/F14-concurrent-unnamed-index-is-lost.md) | An acknowledged `CREATE INDEX IF NOT EXISTS` creates nothing | fixed | `SchemaRaceTest.ConcurrentUnnamedIndexesAreAllCreated` in `tests/unit/cql/schema_race_test.cc` |
+| [F15](bugs/F15-type-drop-undoes-addition.md) | An interrupted `DROP TYPE` undoes a later `ALTER TYPE ADD` | fixed | `SchemaRaceTest.InterruptedTypeDropDoesNotUndoALaterAddition`, `SchemaRaceTest.InterruptedDropOfAUsedTypeDoesNotPreventAnAddition` in `tests/unit/cql/schema_race_test.cc` |
+| [F16](bugs/F16-drop-misses-table-without-votes.md) | After a rebuild beside damaged Paxos state, `DROP KEYSPACE` leaves a table | fixed | `tests/unit/catalog/lost_votes_test.cc`; the simulation `lost_votes` |
+| [F17](bugs/F17-drop-misses-table-after-recovery.md) | After `recover`, `DROP KEYSPACE` leaves a table | fixed | `tests/unit/catalog/lost_votes_test.cc` |
+| [F18](bugs/F18-python-speculation-corrupts-pages.md) | With the recommended Python settings, a paged SELECT omits and repeats pages | fixed | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
+| [F19](bugs/F19-node-speculation-repeats-rows.md) | With the recommended Node.js settings, eachRow and stream repeat rows | fixed | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
+| [F20](bugs/F20-gocql-retries-every-statement.md) | The recommended gocql settings execute statements twice that are not idempotent | fixed | `tests/integration/test_recommended_settings.py::test_killed_node_repeats_only_idempotent_statements` |
+| [F21](bugs/F21-gocql-fails-over-to-other-regions.md) | With the recommended gocql settings, a client misses its own writes while its region has no node | fixed | `tests/integration/test_recommended_settings.py::test_no_other_region_serves_a_client` |
+| [F22](bugs/F22-own-grant-undoes-revocation.md) | A role's own `GRANT` undoes an acknowledged `REVOKE` | fixed | `SchemaRaceTest.OwnGrantDoesNotUndoARevocation`, `SchemaRaceTest.MutualGrantsDoNotUndoBothRevocations`, `SchemaRaceTest.DemotedSuperuserDoesNotKeepAGrantToItself` in `tests/unit/cql/schema_race_test.cc` |
+| [F23](bugs/F23-role-prevents-its-removal.md) | A role can prevent its own removal | partly fixed | `FinalizedSchemaRaceTest.RoleCannotPreventItsRestriction` in `tests/unit/cql/schema_race_test.cc` |
+| [F24](bugs/F24-grant-outlives-keyspace.md) | A grant outlives its keyspace | fixed | `SchemaRaceTest.GrantEndsWithItsKeyspace` in `tests/unit/cql/schema_race_test.cc` |
+| [F25](bugs/F25-dropped-role-locks-out-successor.md) | A dropped role's connections lock out a new role of its name | fixed | `tests/integration/test_tenant_isolation.py::test_connections_of_dropped_role_do_not_count_for_its_successor` |
+| [F26](bugs/F26-failed-logins-delay-other-hosts.md) | One host's failed logins delay the logins of other hosts | fixed | `PasswordServiceTest.*` |
+| [F27](bugs/F27-restore-into-mixed-cluster.md) | A restore into a mixed cluster breaks counter tables | fixed | `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target`, `ArchiverTest.LabelAndManifestNameTheClusterFormat`, |
+| [F28](bugs/F28-restore-at-ignores-wall-offset.md) | `restore --at` restores another instant after a step of the wall clocks | fixed | `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes` |
+| [F29](bugs/F29-imported-cells-beat-small-timestamps.md) | Imported cells beat writes with small `USING TIMESTAMP` values | partly fixed | `tests/regression/imports/test_import_beside_small_timestamps.py` |
+| [F30](bugs/F30-previous-command-drops-schema-fields.md) | The previous release's commands drop schema fields | fixed | `tests/upgrade/test_backup_releases.py::test_finalized_cluster_refuses_the_previous_commands`, `RequestFormatTest` |
+| [F31](bugs/F31-backup-completes-unfinished-restore.md) | A backup holds a half-restored keyspace as complete | fixed | `tests/regression/backup/test_backup_during_restore.py` |
+| [F32](bugs/F32-retention-change-discards-history.md) | A change of the retention discards the history since the last round | fixed | `ArchiverTest.AnotherRetentionContinuesTheSeries`, `RetentionEndTest`, `ArchiverTest.DropWithoutNoticeAfterTheHistoryHasEndedIsAGap` |
+| [F33](bugs/F33-restore-at-misorders-list-appends.md) | After `restore --at` into a cluster whose time is behind, appends are misordered | fixed | `ArchiverTest.BlocksHaveTheTimeOfTheRestore`, `ShardViewTest.BlockIsNotOlderThanItsCells` |
+| [F34](bugs/F34-restore-at-mixes-schemas.md) | `restore --at` combines contradicting schemas of different times | fixed | `ArchiveSchemaTest.OmitsTheDefinitionsThatReuseANameAfterTheTime` |
+| [F45](bugs/F45-voided-entry-freezes-evicted-copy.md) | One unacknowledged write of an evicted node makes `recover` refuse | fixed | `VoidedEntryDoesNotFreezeEvictedCopy` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
+| [F64](bugs/F64-stalled-node-refuses-schema-agreement.md) | A stalled node refuses the schema agreement query, and a burst of drops stalls it | fixed | `SessionTest.TopologyQueryIsAnsweredAfterAStall`, `RoleChangeTest.TopologyQueryOutlastsTheAgeLimitOfItsQueue`, `DrainTest.BurstOfDropsRunsFewSurveysAtOnce` |
+| [F67](bugs/F67-abandoned-reservation-fails-list-edits.md) | After a short pause, list edits of uncontended rows fail for many seconds | fixed | `DelayedStatementTest.ReservationOfPausedCoordinatorFailsNoLaterStatement`, `BarrierTest.WriteIsRefusedAfterLeaseOfItsReservation` |
+| [F68](bugs/F68-retry-conflicts-with-own-assignment.md) | The retry of a write that assigns a collection conflicts with its own first attempt | fixed | `DelayedStatementTest.RepeatedAssignmentOfCollectionSucceeds`, `OtherAssignmentWithEqualTimestampIsRefused` |
+| [F71](bugs/F71-python-later-page-blocks.md) | A paused node blocks and then fails the later pages of a Python read | fixed | `tests/integration/test_recommended_settings.py::test_paused_node_fails_no_page_and_no_write` |
+| [F72](bugs/F72-python-refused-attempt-fails-call.md) | A refused speculative attempt fails a Python call whose first attempt is running | fixed | `tests/integration/test_recommended_settings.py::test_failed_speculative_attempt_fails_no_call` |
+| [F73](bugs/F73-idle-python-session-fails-after-roll.md) | An idle Python session fails its first requests after a quick rolling restart | fixed | `tests/integration/test_recommended_settings.py::test_idle_python_session_replaces_closed_connections` |
+| [F74](bugs/F74-java-prepare-returns-stale-statement.md) | In Java, preparing again returns the stale statement | fixed | `tests/integration/test_recommended_settings.py::test_java_client_prepares_again_for_new_types` |
+| [F75](bugs/F75-type-change-invalidates-index.md) | `ALTER TYPE ADD` leaves an index that `CREATE INDEX` refuses | fixed | `SchemaRaceTest.IndexAndDurationFieldExcludeEachOther` in `tests/unit/cql/schema_race_test.cc` |
+| [F76](bugs/F76-conditional-ttl-counts-from-decision.md) | The TTL of a conditional write counts from its decision | fixed | `DelayedStatementTest.TtlOfConditionalWriteCountsFromTimestamp`, `ConditionalWriteThatOutlastsItsTtlDeletesCell` |
+| [L3](bugs/L3-writes-before-the-first-epoch.md) | A new cluster can misorder one client's writes through two nodes | fixed | `tests/regression/write_order/test_timestamp_epochs.py::test_new_cluster_accepts_clients_only_after_its_first_epoch` |
+| [L12](bugs/L12-archive-lacks-keyspace-or-lost-writes.md) | An archive lacks a short-lived keyspace, or writes after an accepted loss | fixed | `ArchiverTest.KeyspaceThatLivesBetweenTwoRoundsIsArchived`, `ArchiverTest.AcceptedLossIsAGap`, |
+| [L15](bugs/L15-refutation-shows-writes-out-of-order.md) | The values of a refutation can show one concurrent write without an earlier one | open | `DelayedStatementTest.RefutationShowsConcurrentWritesInOrder`, an expected failure |
+| [K1100](bugs/K1100-index-name-on-two-tables.md) | Concurrent `CREATE INDEX` statements give one name to two tables | fixed | `SchemaRaceTest.ConcurrentIndexesOfSeveralTablesGetOneNameOnce`, `SchemaRaceTest.InterruptedIndexCreationDoesNotKeepTheName` in `tests/unit/cql/schema_race_test.cc` |
+| [K1101](bugs/K1101-ended-grants-accumulate.md) | The grants on dropped keyspaces fill a role | fixed | `SchemaRaceTest.EndedGrantsDoNotAccumulate` in `tests/unit/cql/schema_race_test.cc` |
+| [K1102](bugs/K1102-batch-checked-against-old-plan.md) | A batch's kind is checked against a dropped table | fixed | `BatchReplanningTest.KindOfBatchMustFitTheRecreatedTable` in `tests/unit/cql/batch_replanning_test.cc` |
+| [K1103](bugs/K1103-write-overtakes-end-of-backfill.md) | A pipelined write overtakes the end of the backfill mode | fixed | `RequestSequencerTest.ExecutionWaitsExactlyForConflictingStatements` in `tests/unit/cql/request_sequencer_test.cc` |
+| [K1120](bugs/K1120-mixed-conditional-writes-are-reordered.md) | Pipelined conditional writes with and without a timestamp are reordered | fixed | `simulation_cql_timestamp_seeds` |
+| [K1121](bugs/K1121-lower-lead-reorders-unstamped-writes.md) | A lower version lead reorders writes without timestamps | fixed | `RequestStartTest.RequestWithoutTimestampFollowsTheRampOfALowerLead` |
+| [K1122](bugs/K1122-attempts-with-equal-timestamps-alternate.md) | Late attempts of two calls with one timestamp can alternate | fixed | `tests/regression/write_order/test_connection_order.py::test_late_attempt_does_not_undo_late_write_with_its_timestamp` |
+| [K1123](bugs/K1123-explicit-timestamp-loses-to-own-write.md) | A lagging client's `USING TIMESTAMP` loses to its own acknowledged write | fixed | `tests/regression/write_order/test_connection_order.py::test_explicit_timestamp_after_acknowledgement_wins_with_lagging_clock` |
+| [K1140](bugs/K1140-updates-by-index-commute-across-expiry.md) | An update by index misses a lower one that changes an expiry | fixed | `DelayedStatementTest.UpdateByIndexSeesLowerOneThatRemovesExpiry` |
+| [K1141](bugs/K1141-rows-of-arrival-miss-lower-write.md) | An overtaken conditional write is refuted by rows that lack a lower write | open | `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`; `RowsOfArrivalDoNotRefuteWithoutLowerDeletion` is an expected failure |
+| [K1142](bugs/K1142-append-passes-barrier-with-tied-edit.md) | A delayed append with the timestamp of a removal undoes a later removal | fixed | `DelayedStatementTest.AppendWithTimestampOfRemovalDoesNotUndoLaterRemoval` |
+| [K1143](bugs/K1143-refused-statement-has-batch-write-type.md) | A statement that is refused before it is sent has the write type UNLOGGED_BATCH | fixed | `DelayedStatementTest.RefusedListEditHasWriteTypeSimple` |
+| [K1160](bugs/K1160-recovery-keeps-evicted-copy-behind-claim.md) | `recover` keeps an evicted copy as current | fixed | `RecoveryKeepsNoEvictedCopyBehindClaimOfMove` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
+| [K1161](bugs/K1161-published-revision-is-decided-again.md) | A published revision is decided again after its votes are lost | fixed | `LaggingProposerDoesNotDecidePublishedRevisionAgain` in `tests/unit/catalog/lost_votes_test.cc` |
+| [K1162](bugs/K1162-scrub-copies-from-evicted-replica.md) | The scrub copies from a replica that has not learned of its eviction | fixed | `DoesNotCopyFromReplicaThatIsUnawareOfItsEviction` in `tests/unit/cluster/scrub_test.cc` |
+| [K1163](bugs/K1163-short-read-taken-for-end-of-file.md) | A short read is taken for the end of the file | fixed | `test_short_read_before_transient_error_is_not_taken_for_damage` in `tests/fault/test_small_files.py` |
+| [K1164](bugs/K1164-returning-copies-vote-together.md) | Two returning copies vote with each other | fixed | `WaitsForReachableSurvivor` in `tests/simulation/returning_node_test.cc` |
+| [K1165](bugs/K1165-returning-copies-beside-silent-survivor.md) | Two returning copies form their old quorum while the survivor is silent | open | `DoesNotVoteWhileSurvivorIsCutOff` in `tests/simulation/returning_node_test.cc`, expected to fail |
+| [K1166](bugs/K1166-recovered-image-restarts-as-old-disk.md) | A recovered image restarts as an old disk when it receives another shard | open | `ReceivesReplicaOfShardThatWasNeverRecovered` in `tests/simulation/returning_node_test.cc`, expected to fail |
+| [K1167](bugs/K1167-verify-ignores-index-entries.md) | `verify` passes a replica that lacks an index entry | open | `DigestShowsMissingEntry` in `tests/unit/storage/secondary_index_test.cc`, expected to fail |
+| [K1168](bugs/K1168-rebuild-retries-damaged-source.md) | A rebuild asks its damaged source again and again | fixed | `RebuildTurnsToIntactSource` in `tests/simulation/absent_replica_test.cc` |
+| [K1180](bugs/K1180-archiver-follows-another-cluster.md) | A running archiver follows another cluster at the same addresses | fixed | `ArchiverTest.AnotherClusterAtTheSameAddressesIsRefused` |
+| [K1181](bugs/K1181-restore-omits-just-acknowledged-write.md) | `restore --at` omits a write that was acknowledged just before the time | fixed | `ArchiverTest.TimeSeparatesAcknowledgedFromLaterWritesDespiteDrift` |
+| [K1200](bugs/K1200-schema-events-lost-in-partition.md) | After a partition of over 60 s, the drivers of the region never learn of its schema changes | fixed | `IsolatedWatcherTest` in `tests/unit/catalog/cache_test.cc` |
+| [K1201](bugs/K1201-schema-events-lost-in-suspension.md) | A tenant's driver never learns of the schema changes of a suspension | fixed | `RoleChangeTest.EventConnectionCloses*` in `tests/unit/cql/role_change_test.cc` |
+| [K1202](bugs/K1202-json-refuses-large-numbers.md) | JSON input refuses a varint or decimal above 1.8e308 | fixed | `ValueTest.JsonNumbersMayExceedTheRangeOfADouble` |
+| [K1220](bugs/K1220-cut-off-region-during-keyspace-drop.md) | A region that is cut off during `DROP KEYSPACE` serves no local read of it | fixed | `RoundTripTest.RegionThatIsCutOffDuringKeyspaceDropLoadsItsTablesForReads` |
+| [K1221](bugs/K1221-dropped-table-counts-for-quota.md) | `CREATE TABLE` exceeds the quota after an acknowledged `DROP TABLE` | fixed | `RoundTripTest.DroppedTableDoesNotCountOnLaggingProposer` |
+| [K1222](bugs/K1222-default-ttl-change-fails-writes.md) | A change of the default TTL fails the writes in flight | fixed | `RoundTripTest.NewDefaultTtlLetsTheWritesInFlightCommit` |
+| [K1223](bugs/K1223-regional-read-misses-write-of-previous-release.md) | In a mixed cluster, `LOCAL_QUORUM` misses a write that its region acknowledged through release 0.6 | fixed | `FailoverTest.RegionalProbesStartOnceThePublicationsOfThePreviousReleaseHaveExpired` |
+| [K1224](bugs/K1224-releases-drop-late-write-checks.md) | The releases drop each other's late write checks and surveys | fixed | `tests/regression/upgrade/test_late_writes_beside_old_release.py` |
+| [K1225](bugs/K1225-stale-profile-crashes-compiler.md) | A stale optimization profile crashes the compiler | fixed | Every build, since the committed profile is older than the source |
+| [K1226](bugs/K1226-full-disk-misses-finalization.md) | A node with a full disk that misses a finalization serves no strong read | open | None |
+| [K1227](bugs/K1227-backdating-misleads-previous-release.md) | In a mixed cluster, a tenant's delayed change of password undoes a later one | fixed | `SchemaRaceTest.StatementOfATenantRecordsItsTrueStartBeforeFinalization` |
+| [K1228](bugs/K1228-superuser-grants-starve-roles.md) | Superusers' grants to a role starve its own statements | fixed | `SchemaRaceTest.GrantsOfSuperusersDoNotStarveAChangeOfPassword` |
+| [K1229](bugs/K1229-resumed-drop-undoes-creation.md) | A paused `DROP` undoes the creation that cancelled its block | fixed | `SchemaRaceTest.DropWhoseBlockWasCancelledDoesNotUndoALaterCreation` |
+| [K1230](bugs/K1230-explicit-timestamp-loses-to-pending-write.md) | An explicit timestamp loses to an unacknowledged ordinary write of the same clock | open | `tests/regression/write_order/test_explicit_timestamp_lead.py` |
+| [K1231](bugs/K1231-mixed-batch-loses-explicit-write.md) | In a batch, an ordinary statement beats one with a later explicit timestamp | fixed by a refusal | `tests/regression/write_order/test_explicit_timestamp_lead.py` |
+| [K1232](bugs/K1232-refuted-batch-loses-key-scale.md) | A refuted batch returns a decimal key without its scale | fixed | `tests/regression/cql/test_decimal_results.py` |
+| [K1233](bugs/K1233-wiped-node-waits-during-token-rotation.md) | A wiped node does not rejoin during a token rotation | fixed | `tests/integration/test_credential_rotation.py` |
+| [K1234](bugs/K1234-reload-keeps-ca-path.md) | After SIGHUP, some calls read the previous `ca_file` | fixed | `tests/integration/test_credential_rotation.py` |
+| [K1235](bugs/K1235-refused-role-option-is-logged.md) | The log holds the value of a refused role option | fixed | `tests/integration/test_credential_rotation.py` |
+| [K1236](bugs/K1236-node-settings-have-two-generators.md) | The manual's Node.js code has two timestamp generators | fixed | `tests/integration/test_recommended_settings.py` |
+| [K1237](bugs/K1237-closure-leaves-lazy-drivers-stale.md) | gocql and Node.js keep their metadata after the closure of an event connection | partly fixed | `RoleChangeTest.ClosedEventConnectionGetsAnEventForEachKeyspace` in `tests/unit/cql/role_change_test.cc` |
+| [K1238](bugs/K1238-paused-node-blocks-prepare.md) | Beside a paused node, the first use of a statement fails or blocks | open | none yet |
+| [K1239](bugs/K1239-drop-burst-cancelled-beside-paused-node.md) | Beside a paused node, a burst of drops is partly cancelled | open | none yet |
+| [K1240](bugs/K1240-repeated-creation-postpones-type-change.md) | A repeated `CREATE KEYSPACE IF NOT EXISTS` postpones an interrupted change of a type | open | none yet |
+| [K1250](bugs/K1250-accepted-loss-restores-system-records.md) | `repair --accept-loss` restores system records of an evicted copy | fixed | `EvictedCopySuppliesNoSystemRecords` in `tests/simulation/absent_replica_test.cc` |
+| [K1251](bugs/K1251-accepted-loss-restores-dropped-store.md) | `repair --accept-loss` restores rows of a dropped table | fixed | `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc` |
+| [K1252](bugs/K1252-evicted-source-outranks-eviction-on-old-peers.md) | An upgraded evicted replica votes again beside two peers of release 0.6 | fixed | `EvictedSourceNeverAnnouncesHolderThatOutranksEviction` in `tests/simulation/absent_replica_test.cc` |
+| [K1253](bugs/K1253-integrity-checks-wait-for-next-status.md) | The rebuild of an old disk waits many status intervals for integrity checks | fixed | `OutdatedCopiesOfManyShardsAreDeletedWithoutDelay` in `tests/simulation/absent_replica_test.cc` |
+| [K1270](bugs/K1270-retry-of-refused-write-is-lost.md) | The retry of a write that was refused for its connection's order is acknowledged and lost | fixed | `tests/regression/write_order/test_connection_order.py::test_retry_of_refused_write_is_not_lost`, and `test_retry_of_delete_does_not_undo_tied_insert` |
+| [K1271](bugs/K1271-attempt-takes-rank-of-other-partition.md) | A late attempt takes the rank of another partition's write, and undoes a tied write | fixed | `tests/regression/write_order/test_connection_order.py::test_attempt_with_rank_of_other_partition_does_not_undo_tied_write` |
+| [K1272](bugs/K1272-tied-delete-refuses-other-partitions.md) | A DELETE among many writes of one timestamp makes those of other partitions fail | fixed up to 16 | `ConnectionOrderTest.EvictedDeleteRefusesOnlyWritesOfItsPartition` |
+| [K1273](bugs/K1273-overlapping-attempt-undoes-tied-write.md) | An overlapping attempt on another connection can undo a write with its timestamp | open | `tests/regression/write_order/test_connection_order.py::test_overlapping_attempt_does_not_undo_write_with_its_timestamp` |
