@@ -40,9 +40,12 @@ void redirect_queued_requests(HostContext& context, RegionIndex source, NodeId s
   }
 }
 
-// Abandoning a catch-up loses at most as much progress as the timeout.
+// Abandoning a catch-up or a rebuild loses at most as much progress as the timeout.
 Duration get_abandon_timeout(const ReplicaState& state, RegionIndex source, Duration progress_duration) {
-  if (!can_change_source(state, source) || state.snapshot_demand.has_failure()) return kSnapshotAbandonTimeout;
+  const bool is_rebuild = !state.lifecycle.is_joined() && source != state.context.region &&
+                          state.snapshot_demand.get_scope(source) == SnapshotScope::kAllRecords;
+  if (!(is_rebuild || can_change_source(state, source)) || state.snapshot_demand.has_failure())
+    return kSnapshotAbandonTimeout;
   return std::clamp(progress_duration, kFirstSnapshotAbandonTimeout, kSnapshotAbandonTimeout);
 }
 
