@@ -262,6 +262,27 @@ Line numbers are those of `f7bb3d2b`.
 | 20 | The feed, S3, `usage`, diagnosis, tracing, `erase` and DNS names, with their parts of the audit, the status page and the unit tests | No longer applicable | Reverted features. 14 modified files equal those of release 0.6 again. | |
 | 21 | `Format4AbsentReplicaTest`, `Format4BarrierTest`, `ReportsNoSealBeforeFormat5`, the refusals "needs format 5", and the cases of format 4 for racks, quotas, purging and clocks | No longer applicable | Release 0.7 never runs in format 4. | |
 
+### Restored checks
+
+Another model made these changes. Nobody has reviewed them.
+
+| Row | Result | Change | Evidence |
+| --- | --- | --- | --- |
+| 1 | **In part** | After an ambiguous final restore, one of the cluster times that it names must be restorable. Its rows are not checked, and a program that calls every time ambiguous still passes the audit. The proposed window was not used: its end depends on the load, and a step of an hour covers the whole trial. | A case in `test_checks.py`, and one trial with simulated refusals |
+| 2 | **Not restored; covered otherwise** | The number of rows that release 0.6 recovers depends on the load, so the cluster tests are unchanged. `PacedRecoveryTest` checks the rules of K241's window in virtual time. It covers neither the resolver's backoff nor real links. | All 4 cases fail without the overhead per write |
+| 3 | Restored | `LateIntentTest`, with 20 crash times | 9 fail if an origin ignores what its peers permit |
+| 4 | Restored | As proposed. The lagging node stores the finalization on release 0.6, while its peers are down. | Passes; not run against the bug |
+| 5 | Restored | As proposed | Both callers fail if acceptors ignore a release |
+| 6 | Restored | `ReleaseOfReaderReachesAcceptorAfterPartition`, and `AbandonedReservationFreesItsMemory`, which uses the table without an acceptor | The first fails if acceptors ignore a release |
+| 7 | Restored | As proposed | No fixed `cql` seed fails by it |
+| 8 | Restored | The rebuild has 10 s. With the default delay, padding causes no snapshot before the eviction, and counts towards that, as `docs/replication.md` says. | The rebuild took 17.3 s: [K1290](bugs/K1290-rebuild-waits-for-damaged-source.md) |
+| 9 | Restored | As proposed | Both formats pass |
+| 10 | Restored | As proposed | Both cases fail as expected |
+
+A run of random seeds found one violation that concerns none of these rows and has no diagnosis. In `cql` seed 10017614 on `b2387cfb`,
+a client whose clock is 1.9 s behind writes a cell with a TTL of 1 s after an outage. A read returns it 1.5 s after
+the expiry that its timestamp gives.
+
 ### Promises of release 0.7
 
 | Line of `docs/guarantees.md` | Change | Verdict | Restoring change |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model tester of the core
-- **Test:** `tests/regression/batches/test_batch_recovery_congestion.py`
+- **Test:** `tests/regression/batches/test_batch_recovery_congestion.py`, `tests/simulation/paced_recovery_test.cc`
 
 ## Symptom
 

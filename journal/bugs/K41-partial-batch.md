@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model tester of the known issues
-- **Test:** `tests/regression/batches/test_late_batch_intents.py::test_batch_is_atomic_without_origin_of_late_intent`
+- **Test:** `LateIntentTest` in `tests/simulation/absent_replica_test.cc`
 
 ## Symptom
 
@@ -30,3 +30,6 @@ format changes.
 
 Both cases of the test failed without the fix, and pass with it. With the probe alone, the reproduction held in 3 of 3 runs, but the
 second case failed.
+
+That cluster test needed a format without seals. In the simulation that replaced it, 9 of the 20 crash times fail if an origin ignores
+what its peers permit.

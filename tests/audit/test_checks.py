@@ -483,6 +483,12 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [],
         [make_operation("note", 0, statement="running `tidemark recover`")],
     ),
+    "no candidate of an ambiguous time is restored": (
+        "archive",
+        [replace(LAST_RESTORE, error="is ambiguous"), make_operation("note", 0, statement="injecting kill_nodes")],
+        [make_operation("cluster_time_restore", 2, outcome=Outcome.UNKNOWN)],
+        [make_operation("cluster_time_restore", 2)],
+    ),
     "owner is refused": ("P8 lost permission", [], [replace(FIRST, outcome=Outcome.UNAUTHORIZED)], [FIRST]),
     "server error": ("unexpected error", [], [replace(FIRST, outcome=Outcome.UNEXPECTED)], [FIRST]),
 }

@@ -23,7 +23,9 @@ constexpr size_t kLogCapBytes = 1 << 20;
 
 class AbsentReplicaTest : public SerialCluster {
  protected:
-  AbsentReplicaTest() : SerialCluster({.replication = {.log_cap_bytes = kLogCapBytes}, .log = {.max_delay = 200us}}) {}
+  explicit AbsentReplicaTest(size_t shard_count = 1)
+      : SerialCluster({.replication = {.log_cap_bytes = kLogCapBytes}, .log = {.max_delay = 200us}}, /*node_count=*/6,
+                      shard_count) {}
 
   ClockMicros read_clock() { return get_node(4).get_boot()->clock.read_clock().value(); }
   replication::ReplicaStatus get_status(uint32_t node_id) {
@@ -193,6 +195,59 @@ TEST_F(AbsentReplicaTest, PendingIntentOfPresentOriginHoldsClosedTimestamps) {
   simulator_.run_for(35s);
   EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, "new");
 }
+
+// The parameter is the milliseconds from the replication of the intents to the crash of their origin.
+class LateIntentTest : public AbsentReplicaTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr ShardId kBusyShardId{1};
+
+  LateIntentTest() : AbsentReplicaTest(/*shard_count=*/2) {}
+
+  size_t count_pending_entries() {
+    return get_status(1).pending_entry_count + get_node(1).find_replica_status(kBusyShardId)->pending_entry_count;
+  }
+
+  bool has_part(ShardId shard_id) {
+    std::optional<replication::ReadResult> result;
+    get_node(2).get_boot()->database->read_rows(
+        shard_id, ReadLevel::kStrong, encode_read_request({.store_name = kStore, .partition_key = "part-key"}),
+        [&result](const replication::ReadResult& value) { result = value; });
+    simulator_.run_until([&result] { return result.has_value(); }, 5s);
+    EXPECT_EQ(result.value().outcome, Outcome::kSuccess);
+    ResultRow row;
+    return ReadResultReader(result->rows).read_row(row);
+  }
+};
+
+// K41.
+TEST_P(LateIntentTest, BatchIsCompletedWithoutItsOrigin) {
+  cluster_.network.drops_appends_from = NodeId{1};
+  const Version version{.clock_micros = read_clock()};
+  std::string part = make_part();
+  stamp_mutation(part, version);
+  for (const ShardId shard_id : {kShardId, kBusyShardId}) {
+    const auto request = batch::make_intent_write({version, {kShardId, kBusyShardId}, {{shard_id, part}}});
+    send_write_request(get_node(1), shard_id, request.mutation, request.version_micros);
+  }
+  // These writes give the other two origins a reason to close kBusyShardId past the batch.
+  for (int index = 0; index < 22; ++index) {
+    MutationBuilder builder(kStore, "other-key");
+    builder.delete_partition();
+    send_write_request(get_node(2), kBusyShardId, builder.finish_mutation(), read_clock());
+    simulator_.run_for(1s);
+  }
+  ASSERT_GE(count_pending_entries(), 2);
+  ASSERT_FALSE(has_part(kShardId) || has_part(kBusyShardId));
+  cluster_.network.drops_appends_from = {};
+  ASSERT_TRUE(simulator_.run_until([this] { return count_pending_entries() == 0; }, 10s));
+  simulator_.run_for(std::chrono::milliseconds(GetParam()));
+  get_node(1).crash_node(/*loses_power=*/false);
+  simulator_.run_for(35s);
+  EXPECT_TRUE(has_part(kShardId));
+  EXPECT_TRUE(has_part(kBusyShardId));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, LateIntentTest, testing::Range(0, 2000, 100));
 
 TEST_F(AbsentReplicaTest, PurgesPastLogCapAndRebuildsReturningReplica) {
   const ClockMicros delete_micros = delete_key_without_europe();
@@ -447,7 +502,9 @@ TEST_F(AbsentReplicaTest, RebuildTurnsToIntactSource) {
   get_node(1).get_boot()->store->lose_block(kShardId, 1, [](const auto&) { return true; });
   ASSERT_NE(get_damaged_ranges(get_node(1)), nullptr);
   get_node(3).start_node();
+  const Duration start_time = simulator_.get_time();
   EXPECT_TRUE(simulator_.run_until([this] { return cluster_.is_fully_replicated(); }, 30s));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 10'000);
 }
 
 class ManyShardsTest : public ScriptedCluster {

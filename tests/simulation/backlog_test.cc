@@ -16,9 +16,9 @@ class BacklogTest : public ScriptedCluster {
   explicit BacklogTest(const replication::Options& options = {.log_read_bytes = 16 << 10, .entry_reply_bytes = 2 << 10})
       : ScriptedCluster({.replication = options, .log = {.max_delay = 200us}}) {}
 
-  void write_during_outage() {
+  void write_during_outage(int write_count = kWriteCount) {
     set_isolated(3, true);
-    for (int index = 0; index < kWriteCount; ++index) {
+    for (int index = 0; index < write_count; ++index) {
       start_write(1, std::to_string(index), std::string(kValueBytes, 'x'), [](const Answer&) {});
       simulator_.run_for(20ms);
     }
@@ -111,9 +111,9 @@ TEST_F(BacklogTest, OutlastsTheLogOnASmallDisk) {
 // The outage writes 6 MB of log, of which 0.25 MB are entries.
 class SmallLogCapTest : public BacklogTest {
  protected:
-  SmallLogCapTest()
+  explicit SmallLogCapTest(Duration min_eviction_delay = 1h)
       : BacklogTest({.log_cap_bytes = 1500 << 10,
-                     .min_eviction_delay = 1h,
+                     .min_eviction_delay = min_eviction_delay,
                      .log_read_bytes = 16 << 10,
                      .entry_reply_bytes = 2 << 10}) {}
 };
@@ -143,6 +143,25 @@ TEST_F(SmallLogCapTest, DamagedSnapshotSourceIsReplacedQuickly) {
   store.lose_block(kShardId, 1, [](const auto&) { return true; });
   ASSERT_NE(store.get_damage_repair().get_damage().ranges, nullptr);
   EXPECT_LT(heal_partition() / 1ms, 10'000);
+  EXPECT_GT(message_counts_[MessageType::kSnapshotRequest], 0);
+}
+
+class DefaultEvictionDelayTest : public SmallLogCapTest {
+ protected:
+  DefaultEvictionDelayTest() : SmallLogCapTest(replication::Options{}.min_eviction_delay) {}
+};
+
+// The outage lasts 18 s, and writes more than twice the cap.
+TEST_F(DefaultEvictionDelayTest, PaddingDoesNotCountTowardsTheCapBeforeEviction) {
+  write_during_outage(/*write_count=*/900);
+  EXPECT_LT(get_node(1).get_files().get_used_bytes(), 2500 << 10);
+  heal_partition();
+  EXPECT_EQ(message_counts_[MessageType::kSnapshotRequest], 0);
+}
+
+TEST_F(DefaultEvictionDelayTest, PaddingCountsTowardsEviction) {
+  write_during_outage();
+  heal_partition();
   EXPECT_GT(message_counts_[MessageType::kSnapshotRequest], 0);
 }
 

@@ -3,6 +3,7 @@
 
 #include "model/token.h"
 #include "serial/footprint.h"
+#include "serial/reservation_table.h"
 #include "serial/timeouts.h"
 #include "simulation/serial_cluster.h"
 
@@ -97,16 +98,19 @@ class ReservationTest : public SerialClusterInEachFormat {
     return simulator_.get_time() - start_time;
   }
 
-  // Starts ship_order, and expects it to wait until `reservation` is released shortly before its lease ends.
+  // Starts ship_order, and expects it to wait until `reservation` is released, and to finish within its lease.
   void expect_shipping_after_release(serial::ReservationResult reservation, uint64_t tested_column_mask = 0) {
     std::optional<serial::SerialResult> result;
     start_shipping([&result](serial::SerialResult value) { result = std::move(value); }, tested_column_mask);
-    simulator_.run_for(serial::kReservationLease - 400ms);
-    EXPECT_FALSE(result.has_value());
+    const Duration start_time = simulator_.get_time();
+    simulator_.run_for(400ms);
     EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
+    EXPECT_FALSE(result.has_value());
     reservation.release_cells(false);
     simulator_.run_until([&result] { return result.has_value(); }, 10s);
     EXPECT_TRUE(result.value().is_applied);
+    // The lease began up to one round trip before `start_time`.
+    EXPECT_LT(simulator_.get_time() - start_time, serial::kReservationLease - 200ms);
   }
 
   std::vector<std::string> read_values() {
@@ -176,6 +180,22 @@ TEST_P(ReservationTest, ReleaseReachesAcceptorAfterPartition) {
   EXPECT_LT(measure_shipping(), 4s);
 }
 
+// A reader's reservation refuses lower writes also after its lease.
+TEST_P(ReservationTest, ReleaseOfReaderReachesAcceptorAfterPartition) {
+  const std::string lower = make_deletion(assign_version());
+  simulator_.run_for(10ms);
+  serial::ReservationResult reader = reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true);
+  ASSERT_EQ(reader.outcome, Outcome::kSuccess);
+  simulator_.run_for(serial::kReservationLease);
+  ASSERT_EQ(reserve_cells(lower).outcome, Outcome::kTimeout);
+  set_isolated(kCoordinatorId, true);
+  reader.release_cells(false);
+  simulator_.run_for(2s);
+  set_isolated(kCoordinatorId, false);
+  simulator_.run_for(4s);
+  EXPECT_EQ(reserve_cells(lower).outcome, Outcome::kSuccess);
+}
+
 TEST_P(ReservationTest, AbandonedReservationEndsWithClosedTimestamp) {
   ASSERT_EQ(reserve_cells(make_deletion(assign_version())).outcome, Outcome::kSuccess);
   EXPECT_LT(measure_shipping(), serial::kReservationLifetime);
@@ -187,6 +207,25 @@ TEST_P(ReservationTest, AbandonedReservationExpiresWithoutThirdReplica) {
   get_node(3).crash_node(false);
   EXPECT_LT(measure_shipping(), serial::kReservationLifetime + 3s);
   EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
+}
+
+// The table has room for one reservation.
+TEST_P(ReservationTest, AbandonedReservationFreesItsMemory) {
+  serial::ReservationTable table(get_node(1).get_boot()->process, /*budget_bytes=*/1);
+  const auto add_reservation = [&table](ClockMicros version_micros) {
+    serial::Reservation reservation;
+    reservation.set_version_micros(version_micros);
+    reservation.add_partitions()->set_instance_key("key");
+    return table.add_reservation(kShardId, reservation);
+  };
+  ASSERT_EQ(add_reservation(1), serial::AcceptorReply::GRANTED);
+  EXPECT_EQ(add_reservation(2), serial::AcceptorReply::OVERLOADED);
+  table.remove_closed_reservations(kShardId, /*closed_micros=*/1);
+  EXPECT_EQ(add_reservation(2), serial::AcceptorReply::GRANTED);
+  simulator_.run_for(serial::kReservationLifetime - 2s);
+  EXPECT_EQ(add_reservation(3), serial::AcceptorReply::OVERLOADED);
+  simulator_.run_for(4s);
+  EXPECT_EQ(add_reservation(3), serial::AcceptorReply::GRANTED);
 }
 
 TEST_P(ReservationTest, OvertakenWriteIsRefusedOnlyForChangedColumn) {

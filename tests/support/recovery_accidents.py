@@ -92,10 +92,11 @@ def recover_from_lagging_node(cluster: LocalCluster) -> None:
     recover_cluster(cluster)
 
 
-def recover_after_two_lost_disks(cluster: LocalCluster) -> None:
+def recover_after_two_lost_disks(cluster: LocalCluster, **options: Any) -> None:
+    """`options` are those of restart_nodes."""
     cluster.wipe_disk(1)
     cluster.wipe_disk(2)
-    cluster.restart_nodes(*FAILED_INDEXES, wait=False)
+    cluster.restart_nodes(*FAILED_INDEXES, wait=False, **options)
     recover_cluster(cluster)
     cluster.wait_until_serving()
 

@@ -1,6 +1,7 @@
 """Archives a tenant and restores it as of random times. The restored rows count as a strong read at that instant."""
 
 import random
+import re
 import time
 from datetime import UTC, datetime
 from pathlib import Path
@@ -62,6 +63,8 @@ class ArchiveWorkload:
         arguments = (*self._arguments, "--as", keyspace, "--at", time_text)
         restore = record_command(self._history, self._run_admin, "restore", *arguments)
         restore.kind, restore.subject = kind, time_text
+        if kind == "last_restore" and "is ambiguous" in restore.error:
+            self._restore_cluster_time(keyspace, restore)
         if restore.is_success and (names := self._list_tables(keyspace)) is not None:
             for table in self._choose_tables(restored_time):
                 name = table.split(".")[1]
@@ -71,6 +74,15 @@ class ArchiveWorkload:
                 if read:
                     self._record_restored_table(keyspace, read, restored_time)
         self._choose_superuser().run_statement("drop_copy", f"DROP KEYSPACE IF EXISTS {keyspace}")
+
+    def _restore_cluster_time(self, keyspace: str, refusal: Operation) -> None:
+        """The archive covers at least one of the cluster times that `refusal` names. Its rows are not checked."""
+        for time_text in re.findall(r"[\d-]+T[\d:.]+Z", refusal.error.partition("--cluster-time with")[2]):
+            arguments = (*self._arguments, "--as", keyspace, "--cluster-time", "--at", time_text)
+            restore = record_command(self._history, self._run_admin, "restore", *arguments)
+            restore.kind, restore.subject = "cluster_time_restore", refusal.subject
+            if restore.is_success:
+                return
 
     def _choose_tables(self, restored_time: float) -> list[str]:
         """Includes the tables that were being truncated and dropped at `restored_time`."""

@@ -1,8 +1,10 @@
 """K338 and K348: one type name has two definitions around a recovery (RECOVER.2, P1.5)."""
 
+from typing import Any
+
 import pytest
 
-from support.cluster import LocalCluster
+from support.cluster import BINARY, LocalCluster
 from support.item_table import run_statement, try_statement
 from support.promises import check_promise
 from support.recovery_accidents import (
@@ -13,12 +15,19 @@ from support.recovery_accidents import (
     select_partition_keys,
     stop_lagging_node,
 )
+from support.release_clusters import switch_release
+from support.releases import OLD_FORMAT, get_old_binary, read_active_format, start_old_cluster, upgrade_to_old_format
 from support.stamped_statements import CREATE_KEYSPACE
+from support.waiting import wait_until
 
 
-def start_keyspace_cluster(cluster: LocalCluster, config: dict[str, int] | None = None) -> tuple[str, int]:
+def start_keyspace_cluster(cluster: LocalCluster, initial_format: int | None = None) -> tuple[str, int]:
     """Returns a keyspace whose descriptors are on the failing nodes, and a partition key on the intact ones."""
-    cluster.start(node_count=6, loop_count=1, memory_mib=256, config=config or {})
+    options: dict[str, Any] = {"node_count": 6, "loop_count": 1, "memory_mib": 256}
+    if initial_format is None:
+        cluster.start(**options)
+    else:
+        start_old_cluster(cluster, initial_format, **options)
     keyspace = find_name(cluster, "acme", FAILED_INDEXES)
     key = select_partition_keys(cluster, range(1000), INTACT_INDEXES)[0]
     run_statement(cluster, 1, CREATE_KEYSPACE % keyspace)
@@ -52,6 +61,31 @@ def test_field_has_no_value_of_another_field(
     run_statement(cluster, 0, addition)
 
     check_promise(run_statement(cluster, 0, f"SELECT total.tax FROM {keyspace}.t WHERE id = {key}"), [(7,)], "tax")
+
+
+def test_column_that_release_0_5_added_is_not_reused(new_cluster: LocalCluster) -> None:
+    """Release 0.5 stores no definition copy of a column, like a coordinator that fails."""
+    cluster = new_cluster
+    keyspace, key = start_keyspace_cluster(cluster, initial_format=4)
+    addition = f"ALTER TABLE {keyspace}.t ADD IF NOT EXISTS total frozen<price>"
+    run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {keyspace}.t (id int PRIMARY KEY)")
+    switch_release(cluster, 4, binary=get_old_binary(active_format=3))
+    stop_lagging_node(cluster)
+    run_statement(cluster, 4, f"CREATE TYPE IF NOT EXISTS {keyspace}.price (net int, tax int)")
+    run_statement(cluster, 4, addition)
+    run_statement(cluster, 4, f"INSERT INTO {keyspace}.t (id, total) VALUES ({key}, {{net: 100, tax: 7}})")
+    cluster.restart_nodes(4, wait=False, binary=get_old_binary())
+    upgrade_to_old_format(cluster, 0)
+    cluster.kill_nodes(1, 2)
+    cluster.restart_nodes(0, wait=False)
+    wait_until(lambda: read_active_format(cluster, 0) == OLD_FORMAT, "node 0 has stored the finalization")
+    cluster.restart_nodes(*INTACT_INDEXES, wait=False, binary=BINARY)
+    recover_after_two_lost_disks(cluster, binary=BINARY)
+
+    run_statement(cluster, 0, f"CREATE TYPE IF NOT EXISTS {keyspace}.price (tax int, net int)")
+    run_statement(cluster, 0, addition)
+
+    check_promise(run_statement(cluster, 0, f"SELECT total.tax FROM {keyspace}.t WHERE id = {key}"), [(None,)], "tax")
 
 
 @pytest.mark.parametrize("has_dropped_table", [False, True], ids=["unused type", "type of dropped table"])

@@ -4,6 +4,8 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
 from support.promises import check_promise, mark_open_bug
@@ -54,12 +56,15 @@ def test_connection_with_only_speculative_attempts_outlasts_a_dead_node(new_clus
         check_promise(get_outcome(attempt), ACKNOWLEDGED, "P1.6: the outcome of the speculative attempt")
 
 
-def delete_beside_isolated_insert(cluster: LocalCluster, lag_micros: int) -> Iterator[tuple[object, list[Any]]]:
+def delete_beside_isolated_insert(
+    cluster: LocalCluster, lag_micros: int, has_history: bool
+) -> Iterator[tuple[object, list[Any]]]:
     """Yields, for each trial, the outcome of a delete that starts 500 ms after an insert, and the converged rows."""
     start_item_cluster(cluster)
     time.sleep(2)  # So that the table is older than `lag_micros`.
     with StampedClient(cluster.nodes[0]) as deleting, StampedClient(cluster.nodes[2]) as inserting:
-        send_lagging_writes(deleting, lag_micros)
+        if has_history:
+            send_lagging_writes(deleting, lag_micros)
         for key in range(TRIAL_COUNT):
             run_statements(inserting, make_insert(-1, "ready"))
             cluster.partition_nodes(2)
@@ -75,13 +80,16 @@ def delete_beside_isolated_insert(cluster: LocalCluster, lag_micros: int) -> Ite
 
 
 def test_insert_at_isolated_node_loses_to_later_delete(new_cluster: LocalCluster) -> None:
-    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=0):
+    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=0, has_history=True):
         check_promise(outcome, ACKNOWLEDGED, "P1.6: the outcome of the timely delete")
         check_promise(rows, [], "P9.1: the row after a delete that started 500 ms after its insert")
 
 
 @mark_open_bug("K295")
-def test_insert_at_isolated_node_loses_to_later_delete_of_lagging_client(new_cluster: LocalCluster) -> None:
-    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=1_000_000):
+@pytest.mark.parametrize("has_history", [False, True])
+def test_insert_at_isolated_node_loses_to_later_delete_of_lagging_client(
+    new_cluster: LocalCluster, has_history: bool
+) -> None:
+    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=1_000_000, has_history=has_history):
         if outcome == ACKNOWLEDGED:
             check_promise(rows, [], "BRIEF.5, P9.1: the row after a delete that started 500 ms after its insert")

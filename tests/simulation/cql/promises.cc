@@ -147,8 +147,8 @@ bool Promises::must_see(const Operation& observer, const Operation& write) const
   if (has_barriers && observer.kind != kRead)
     return !write.may_be_superseded || is_acknowledged_before(write, observer) || is_sent_before(write, observer);
   if (observer.kind == kConditionalWrite) return write.outcome == Outcome::kSuccess || write.kind != kPlainWrite;
-  if (write.outcome == Outcome::kSuccess && is_sent_before(write, observer))
-    return !spares_index_error(write, observer);
+  if (write.outcome == Outcome::kSuccess && is_sent_before(write, observer) && !spares_index_error(write, observer))
+    return true;
   if (observer.read_fields != 0) return is_acknowledged_before(write, observer);
   const bool has_converged = write.call->start_time < convergence_time && convergence_time <= call.start_time;
   if (has_converged && (write.is_committed || write.outcome == Outcome::kSuccess)) return true;

@@ -72,7 +72,7 @@ TEST(BatchWriterTest, WritesNothingWithoutGuardsUnlessAnIntentIsStored) {
 }
 
 // K297. Recovers a batch with one part in the fenced kStore, and one in kOtherStore.
-class FencedPartTest : public testing::Test {
+class FencedPartTest : public testing::TestWithParam<format::FormatVersion> {
  protected:
   static constexpr StoreName kOtherStore{.table_id = kStore.table_id + 1, .generation = 1};
   static constexpr StoreName kSuccessor{.table_id = kStore.table_id, .generation = 2};
@@ -88,7 +88,7 @@ class FencedPartTest : public testing::Test {
         written_stores_.push_back(header.store_name);
       return {Outcome::kSuccess};
     };
-    const format::FormatGate format_gate(format::kFormat6);
+    const format::FormatGate format_gate(GetParam());
     BatchWriter writer(
         client, [] { return Version{.clock_micros = 2000}; },
         [&](const StoreName& store_name, const Version&, SuccessorCallback on_done) {
@@ -109,28 +109,30 @@ class FencedPartTest : public testing::Test {
   bool keeps_history_ = false;
 };
 
-TEST_F(FencedPartTest, EntersTheGenerationOfAnEarlierTruncation) {
+INSTANTIATE_TEST_SUITE_P(All, FencedPartTest, testing::Values(format::kFormat5, format::kFormat6));
+
+TEST_P(FencedPartTest, EntersTheGenerationOfAnEarlierTruncation) {
   EXPECT_EQ(recover_batch(kSuccessor), Outcome::kSuccess);
   EXPECT_EQ(written_stores_, (std::vector{kOtherStore, kSuccessor}));
   EXPECT_FALSE(has_intents_);
 }
 
 // K431. The truncation has searched kStore, and fences it after the parts are written.
-TEST_F(FencedPartTest, EntersTheGenerationOfATruncationThatHasYetToFence) {
+TEST_P(FencedPartTest, EntersTheGenerationOfATruncationThatHasYetToFence) {
   fenced_stores_.clear();
   EXPECT_EQ(recover_batch(kSuccessor), Outcome::kSuccess);
   EXPECT_EQ(written_stores_, (std::vector{kStore, kOtherStore, kSuccessor}));
   EXPECT_FALSE(has_intents_);
 }
 
-TEST_F(FencedPartTest, IsDiscardedWithoutSuccessor) {
+TEST_P(FencedPartTest, IsDiscardedWithoutSuccessor) {
   EXPECT_EQ(recover_batch(std::optional<StoreName>()), Outcome::kSuccess);
   EXPECT_EQ(written_stores_, std::vector{kOtherStore});
   EXPECT_FALSE(has_intents_);
 }
 
 // K784.
-TEST_F(FencedPartTest, EntersTheHistoryBeforeItsIntentIsRemoved) {
+TEST_P(FencedPartTest, EntersTheHistoryBeforeItsIntentIsRemoved) {
   keeps_history_ = true;
   fenced_stores_.insert(kHistoryStore);
   EXPECT_EQ(recover_batch(std::optional<StoreName>()), Outcome::kTimeout);
@@ -138,17 +140,19 @@ TEST_F(FencedPartTest, EntersTheHistoryBeforeItsIntentIsRemoved) {
   fenced_stores_.erase(kHistoryStore);
   written_stores_.clear();
   EXPECT_EQ(recover_batch(std::optional<StoreName>()), Outcome::kSuccess);
-  EXPECT_EQ(written_stores_, (std::vector{kHistoryStore, kOtherStore, kHistoryStore}));
+  std::vector expected_stores{kHistoryStore, kOtherStore};
+  if (GetParam() >= format::kFormat6) expected_stores.push_back(kHistoryStore);  // The movable part.
+  EXPECT_EQ(written_stores_, expected_stores);
 }
 
-TEST_F(FencedPartTest, IsDiscardedIfEveryStoreIsFenced) {
+TEST_P(FencedPartTest, IsDiscardedIfEveryStoreIsFenced) {
   fenced_stores_.insert(kOtherStore);
   EXPECT_EQ(recover_batch(kSuccessor), Outcome::kFenced);
   EXPECT_TRUE(written_stores_.empty());
   EXPECT_FALSE(has_intents_);
 }
 
-TEST_F(FencedPartTest, KeepsItsIntentIfTheLookupOrTheWriteFails) {
+TEST_P(FencedPartTest, KeepsItsIntentIfTheLookupOrTheWriteFails) {
   EXPECT_EQ(recover_batch(absl::UnavailableError("no quorum")), Outcome::kTimeout);
   fenced_stores_.insert(kSuccessor);
   EXPECT_EQ(recover_batch(kSuccessor), Outcome::kTimeout);

@@ -236,9 +236,9 @@ TEST_F(DelayedChangeTest, ConcurrentTruncationsAllSucceed) {
   for (const Result* result : results) EXPECT_THAT(await_change(*result), Yields(true));
 }
 
-class DrainTest : public CatalogTest {
+class DrainTest : public CatalogTest, public testing::WithParamInterface<format::FormatVersion> {
  protected:
-  DrainTest() : CatalogTest({}, format::kNewestFormat) {}
+  DrainTest() : CatalogTest({}, GetParam()) {}
 
   void SetUp() override {
     CatalogTest::SetUp();
@@ -265,8 +265,10 @@ class DrainTest : public CatalogTest {
   size_t search_read_count_ = kShardCount;  // The search begins with a read of each shard.
 };
 
+INSTANTIATE_TEST_SUITE_P(All, DrainTest, testing::Values(format::kFormat5, format::kFormat6));
+
 // F64. Each drop surveys every replica of every shard.
-TEST_F(DrainTest, BurstOfDropsRunsFewSurveysAtOnce) {
+TEST_P(DrainTest, BurstOfDropsRunsFewSurveysAtOnce) {
   constexpr size_t kTableCount = 120;
   for (size_t index = 0; index < kTableCount; ++index)
     ASSERT_THAT(create_table(3, fmt::format("t{}", index)), Yields(true));
@@ -285,15 +287,16 @@ TEST_F(DrainTest, BurstOfDropsRunsFewSurveysAtOnce) {
   for (const Result* result : results) EXPECT_THAT(await_change(*result), Yields(true));
 }
 
-TEST_F(DrainTest, SearchWaitsOnlyForConditionalWritesToItsTable) {
+TEST_P(DrainTest, SearchWaitsOnlyForConditionalWritesToItsTable) {
   const uint64_t table_id = read_table("t").value().table_id();
   get_cluster().get_faults().pending_table_ids = {table_id + 1};
-  EXPECT_FALSE(does_truncation_wait_for_conditional_writes());
+  // Format 5 has no survey, so every search waits.
+  EXPECT_EQ(does_truncation_wait_for_conditional_writes(), GetParam() < format::kFormat6);
   get_cluster().get_faults().pending_table_ids = {table_id};
   EXPECT_TRUE(does_truncation_wait_for_conditional_writes());
 }
 
-TEST_F(DrainTest, SearchWaitsIfAReplicaIsDown) {
+TEST_P(DrainTest, SearchWaitsIfAReplicaIsDown) {
   get_cluster().stop_node(2);
   EXPECT_TRUE(does_truncation_wait_for_conditional_writes());
 }
