@@ -15,7 +15,7 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = ROOT_DIRECTORY / "build/release"
-PROFILE_OPTION = re.compile("-[-f]profile-|-flto|-ffat-lto-objects")
+PROFILE_OPTION = re.compile("-[-f](no-)?profile-|-fno-vpt|-flto|-ffat-lto-objects")
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "tidemark-clang-tidy"
 
 
