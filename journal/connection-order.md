@@ -34,6 +34,15 @@ a read that emptied it, or `FIONREAD` in a backlog. The last frame of a read tha
 | The timestamps of earlier portions | Wrong, because a partly read buffer can still grow and take a later timestamp. |
 | Trust a sleep that ends before its timer | A shorter pause goes unnoticed. The loop sleeps for 10 ms instead, while it has such clients. |
 | Refuse every write with an uncertain arrival | Has no exception, but would fail a bulk load with Rust's defaults at every delay of 30 ms. Not built. |
-| **Date it by the lower bound, and check it as a late write** | Chosen. Only a conflict refuses it, and the check from memory now also serves requests without a timestamp. |
+| Date it by the lower bound, and check it as a late write | The first fix. A version is also a time: TTLs ended early, `USING TIMESTAMP` was in the future, and restores included later writes ([K1300](bugs/K1300-version-precedes-sending.md)). |
+| Use the upper bound only for those writes | Not built: a later write of the connection, at the lower bound, would lose to them. |
+| **Date it by the upper bound, and check the interval** | Chosen. A copy at the lower bound goes through the check of a late write, and is never logged. |
 
 An interval of up to 30 ms is dated by its end, as before: no other write starts and is acknowledged within it.
+
+The check has no successors below the version: a write that started just before the upper bound may be a whole pause younger. For the same reason it first waits for the
+version lead, in which such writes replicate. Only the writes of the same connection are exempt, since their versions follow the order of sending.
+
+Neither bound is right for a write from the interval that a fault keeps uncommitted during the check. The lower one lets it win over a request that arrived later.
+The upper one lets it lose to a request that arrived earlier, which is the failed first attempt of [K295](bugs/K295-delete-of-lagging-client-is-undone.md). There, the timestamp
+offered a better order. Here none exists, release 0.6 did the same without any check, and the upper bound keeps the promises about time.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.UncertainArrivalMakesOnlyUnstampedRequestLate`
+- **Test:** `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.OnlyUnstampedRequestHasUncertainArrival`
 
 ## Symptom
 
@@ -14,9 +14,10 @@ TCP merges queued segments, and keeps the timestamp of the last.
 
 ## Fix
 
-[An arrival is an interval](../connection-order.md#the-arrival-is-an-interval). Beyond 30 ms, the request is dated by its start and checked as a late write.
+[An arrival is an interval](../connection-order.md#the-arrival-is-an-interval). Beyond 30 ms, the whole interval is checked for conflicts. The first fix dated the request by its start
+([K1300](K1300-version-precedes-sending.md)), and missed closed connections ([K1302](K1302-closing-redates-unstamped-write.md)).
 
 ## Cost
 
-Such a write takes a further round trip, and is refused if it conflicts with a write from the interval. Like any late write, it can lose to one from that interval which the check cannot see yet
-([K295](K295-delete-of-lagging-client-is-undone.md)). A loop with such clients wakes 100 times per second. A read that does not empty its socket costs one `ioctl`.
+Such a write takes the version lead and a further round trip, and is refused if it conflicts with a write from the interval. It can win over one from that interval which a fault hides from the check
+([K295](K295-delete-of-lagging-client-is-undone.md)). A loop with clients wakes 100 times per second. A read that does not empty its socket costs one `ioctl`.

@@ -147,6 +147,22 @@ struct AssignedVersion {
   // False if the request started before the first synchronization. The cluster time may have jumped since, so the
   // request has no version, and the other members are empty.
   bool is_dated = true;
+  // Nonzero if the request has no timestamp and its arrival is an interval, from start.time to start.arrival_time. The
+  // version is that of the upper bound, and this is the clock reading of the lower one.
+  ClockMicros min_version_micros = 0;
+
+  [[nodiscard]] Version get_min_version() const {
+    return min_version_micros == 0 ? version : Version{min_version_micros, version.logical_counter, version.writer_id};
+  }
+  // Whether a write may have started and been acknowledged within that interval.
+  [[nodiscard]] bool has_uncertain_arrival() const {
+    return min_version_micros != 0 && min_version_micros < max_visible_micros;
+  }
+  // By then, the timely writes with lower versions have replicated, unless a fault delays them.
+  [[nodiscard]] MonotonicTime get_replication_time() const {
+    return (min_version_micros == 0 ? start.time : start.arrival_time) +
+           std::chrono::microseconds(version.clock_micros - start.micros);
+  }
 
   // Whether the version beats every write that was visible at the arrival, whatever the client's clock says (P6).
   // Otherwise the request is **late**.

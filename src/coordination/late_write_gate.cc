@@ -61,6 +61,8 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
                                    is_redundant};
   const auto shared_parts = std::make_shared<std::vector<batch::Part>>(std::move(parts));
   const ConflictDetector::SendOrder is_sent_later = [this, assigned](const Version& version) {
+    // The order among the writes of one connection does not depend on their arrivals.
+    if (assigned.has_uncertain_arrival()) return send_order_.has_same_connection(version, assigned);
     return send_order_.is_sent_later(version, assigned);
   };
   ConflictDetector::SendOrder has_same_connection;

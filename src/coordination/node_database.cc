@@ -4,6 +4,7 @@
 #include "base/counter.h"
 #include "clock/timeouts.h"
 #include "coordination/conflict_search.h"
+#include "model/mutation.h"
 #include "model/token.h"
 #include "replication/environment.h"
 #include "replication/write_timeouts.h"
@@ -97,6 +98,10 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
   if (is_too_old(assigned)) co_return on_done({Outcome::kTimeout, Effect::kNone});
   environment_.clock.report_use();
   late_write_gate_.record_write(assigned);
+  if (assigned.has_uncertain_arrival()) [[unlikely]] {
+    const Outcome outcome = co_await check_arrival_interval(assigned, parts, is_batch);
+    if (outcome != Outcome::kSuccess) co_return on_done({outcome, Effect::kNone});
+  }
   WriteResult result;
   if (!assigned.is_certain() && !is_batch && environment_.format_gate.is_active(format::kFormat5)) [[unlikely]] {
     result = co_await join_earlier_attempt(assigned, parts.front());
@@ -156,6 +161,22 @@ Coroutine<Outcome> NodeDatabase::admit_late_parts(const AssignedVersion& assigne
   parts = std::move(admission.parts);
   co_return admission.outcome == Outcome::kSuccess&& get_age(assigned) > kMaxSearchAge ? Outcome::kTimeout
                                                                                        : admission.outcome;
+}
+
+Coroutine<Outcome> NodeDatabase::check_arrival_interval(AssignedVersion assigned, std::vector<batch::Part> parts,
+                                                        bool is_batch) {
+  co_await sleep_for(environment_.scheduler,
+                     std::max(assigned.get_replication_time() - get_hardware_time(), Duration::zero()));
+  // The check is that of a late write which starts at the lower bound, and has no successor below the upper one.
+  assigned.max_visible_micros = assigned.version.clock_micros;
+  assigned.version = assigned.get_min_version();
+  for (batch::Part& part : parts) stamp_mutation(part.mutation, assigned.version);
+  if (!is_batch) {
+    const WriteResult result = co_await join_earlier_attempt(assigned, parts.front());
+    if (result.outcome == Outcome::kOverloaded) co_return Outcome::kOverloaded;
+    if (result.late_check == LateCheck::kUncontested) co_return Outcome::kSuccess;
+  }
+  co_return co_await admit_late_parts(assigned, parts, /*is_redundant=*/false);
 }
 
 NodeDatabase::PartsCopy NodeDatabase::copy_parts(const std::vector<batch::Part>& parts) {

@@ -81,6 +81,9 @@ class NodeDatabase final : public Database {
   // Succeeds once the order of late `parts` is certain, and removes those that later writes have superseded.
   Coroutine<replication::Outcome> admit_late_parts(const clock::AssignedVersion& assigned,
                                                    std::vector<batch::Part>& parts, bool is_redundant);
+  // Succeeds if no write from the interval of an uncertain arrival conflicts with `parts`.
+  Coroutine<replication::Outcome> check_arrival_interval(clock::AssignedVersion assigned,
+                                                         std::vector<batch::Part> parts, bool is_batch);
   // Returns no parts if the copies of large writes would exceed their limit.
   PartsCopy copy_parts(const std::vector<batch::Part>& parts);
   // Waits until a committed write may be acknowledged. `copy` is empty, or holds its parts in case its order needs a

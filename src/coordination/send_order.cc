@@ -14,6 +14,8 @@ uint32_t get_sequence_number(const Version& version) { return version.logical_co
 
 void SendOrderTracker::record_write(const clock::AssignedVersion& assigned) {
   if (!assigned.is_certain()) max_visible_micros_ = std::max(max_visible_micros_, assigned.max_visible_micros);
+  if (assigned.min_version_micros != 0)
+    max_visible_micros_ = std::max(max_visible_micros_, assigned.version.clock_micros);
   const bool is_successor = assigned.version.clock_micros > max_visible_micros_;
   std::vector<Write>& writes = is_successor ? timely_writes_ : writes_;
   const size_t max_count = is_successor ? kMaxTimelyWriteCount : kMaxWriteCount;

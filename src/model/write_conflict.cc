@@ -36,6 +36,11 @@ bool is_same_change(const Cell& left, const Cell& right) {
          std::abs(static_cast<int64_t>(left.expiry_micros - right.expiry_micros)) < kTtlResolutionMicros;
 }
 
+bool differs_only_in_expiry(const Cell& left, const Cell& right) {
+  return !left.is_tombstone && !right.is_tombstone && left.value == right.value &&
+         left.expiry_micros != right.expiry_micros;
+}
+
 // The key of an appended or prepended list element derives from its version (docs/formats/records.md).
 bool is_added_at(const Cell& cell, const Version& version) {
   if (cell.element_key.empty()) return false;
@@ -221,6 +226,12 @@ void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range,
   if (!row.cells.empty()) check_backdated_deletion(reader.get_delete_version());
   for (Cell stored; reader.read_cell(stored);) {
     if (is_explicit_version(stored.version)) add_backdated_cell(row, stored);
+    // An attempt of the same call, also on the same connection, may have been acknowledged with another default TTL.
+    if (!is_conditional_ && stored.version.clock_micros == version_.clock_micros && stored.version <= version_) {
+      has_concurrent_write_ |= std::ranges::any_of(
+          find_equal_cells(row.cells, stored, stored.is_element ? has_lower_key : has_lower_attribute_id),
+          [&](const Cell& written) { return differs_only_in_expiry(stored, written); });
+    }
     if (!may_follow_mutation(stored.version)) continue;
     has_higher_version_ |= deletes_row;
     if (deletes_row && !stored.is_tombstone) record_override(stored.version);

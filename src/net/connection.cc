@@ -1,5 +1,6 @@
 #include "net/connection.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -15,6 +16,13 @@ constexpr size_t kFullWindowBytes = size_t{32} << 10;
 constexpr Duration kSenderBacklogGrace = std::chrono::milliseconds(500);
 // A shorter pause of reading is not worth a system call.
 constexpr Duration kMinMeasuredPause = std::chrono::milliseconds(5);
+// Neither is a shorter interval of arrival.
+constexpr Duration kMinCheckedInterval = std::chrono::milliseconds(25);
+
+bool is_closed_by_peer(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) != 0;
+}
 
 }  // namespace
 
@@ -117,7 +125,10 @@ void Connection::read_input() {
   const bool is_drained = static_cast<size_t>(size_bytes) < limit_bytes;
   for (const ReceiveClock::Portion& portion : portions) {
     receive_time_ = portion.receive_time;
-    is_last_portion_ = is_drained && &portion == &portions.back();
+    // The kernel merges a FIN into the last queued segment, which then has the timestamp of the FIN.
+    is_last_portion_ =
+        is_drained && &portion == &portions.back() &&
+        (receive_time_ <= get_min_receive_time() + kMinCheckedInterval || !is_closed_by_peer(socket_.get_value()));
     if (close_reason_.ok()) deliver_input(portion.bytes);
     arrival_bound_.consume_bytes(portion.bytes.size());
   }
@@ -133,6 +144,7 @@ void Connection::deliver_input(std::string_view bytes) {
   }
   const bool was_established = tls_->is_established();
   absl::Status status = tls_->decrypt_bytes(bytes, plaintext_);
+  if (!status.ok()) is_last_portion_ = false;  // An alert, such as close_notify, has followed the plaintext.
   if (!plaintext_.empty()) handler_->handle_input(plaintext_);
   reset_tls_buffers();
   if (!status.ok()) close_connection(std::move(status));

@@ -61,19 +61,29 @@ Footprint merge_unreserved_footprints(const Barrier::Partition& partition, const
 void BarrierTable::add_barrier(ShardId shard_id, const Barrier& barrier, const Footprint& reserved_cells) {
   const Version version = decode_version(barrier.version());
   for (const Barrier::Partition& partition : barrier.partitions()) {
-    Entry entry{version, barrier.is_list_edit(), barrier.commutation_class(),
-                merge_unreserved_footprints(partition, reserved_cells).SerializeAsString(),
-                ElementHashes(partition.removed_element_hashes().begin(), partition.removed_element_hashes().end())};
-    const auto equal = find_entries(entries_, shard_id, partition.hash(), version.clock_micros, version.clock_micros);
-    if (std::ranges::any_of(equal, [&entry](const auto& other) { return other.second == entry; })) continue;
-    const size_t size_bytes =
-        kEntryOverheadBytes + entry.footprint.size() + sizeof(uint32_t) * entry.removed_element_hashes.size();
-    used_bytes_ += size_bytes;
-    expiries_.push_back(
-        {scheduler_.get_time() + kEntryLifetime, size_bytes,
-         entries_.emplace(std::tuple(shard_id, partition.hash(), version.clock_micros), std::move(entry))});
+    add_entry(shard_id, partition.hash(),
+              {version, barrier.is_list_edit(), barrier.commutation_class(),
+               merge_unreserved_footprints(partition, reserved_cells).SerializeAsString(),
+               ElementHashes(partition.removed_element_hashes().begin(), partition.removed_element_hashes().end())});
+    // These have no footprint, and so refuse no plain write.
+    for (const Barrier::Removal& removal : partition.conditional_removals()) {
+      add_entry(shard_id, partition.hash(),
+                {.version = decode_version(removal.start_version()),
+                 .removed_element_hashes = {removal.element_hashes().begin(), removal.element_hashes().end()}});
+    }
   }
   remove_old_entries();
+}
+
+void BarrierTable::add_entry(ShardId shard_id, PartitionHash partition, Entry entry) {
+  const ClockMicros version_micros = entry.version.clock_micros;
+  const auto equal = find_entries(entries_, shard_id, partition, version_micros, version_micros);
+  if (std::ranges::any_of(equal, [&entry](const auto& other) { return other.second == entry; })) return;
+  const size_t size_bytes =
+      kEntryOverheadBytes + entry.footprint.size() + sizeof(uint32_t) * entry.removed_element_hashes.size();
+  used_bytes_ += size_bytes;
+  expiries_.push_back({scheduler_.get_time() + kEntryLifetime, size_bytes,
+                       entries_.emplace(std::tuple(shard_id, partition, version_micros), std::move(entry))});
 }
 
 void BarrierTable::remove_barrier(ShardId shard_id, const Barrier& barrier) {

@@ -50,6 +50,7 @@ class BarrierTable final : public replication::BarrierSource {
   };
   using Entries = std::multimap<std::tuple<ShardId, replication::PartitionHash, ClockMicros>, Entry>;
 
+  void add_entry(ShardId shard_id, replication::PartitionHash partition, Entry entry);
   // Returns false if no check can admit `mutation`. Otherwise adds the ballot that it has yet to check, if any.
   bool check_mutation(ShardId shard_id, std::string_view mutation, const BallotList& checked,
                       ClockMicros inherited_micros, BallotList& unchecked) const;

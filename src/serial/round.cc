@@ -201,6 +201,10 @@ class Round : public std::enable_shared_from_this<Round> {
       const Operation& operation = pending.operation;
       if (operation.mutation().empty()) continue;
       *partition.add_footprints() = find_used_cells(operation);
+      if (operation.removed_element_hashes().empty()) continue;
+      Barrier::Removal& removal = *partition.add_conditional_removals();
+      removal.set_start_version(encode_version(get_start_version(operation)));
+      *removal.mutable_element_hashes() = operation.removed_element_hashes();
     }
     raise_barrier(get_client(), input_.shard_id, request, nullptr,
                   std::bind_front(&Round::handle_raised_barrier, shared_from_this(), barrier));

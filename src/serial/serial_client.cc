@@ -273,6 +273,8 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   if (request.start_version != Version{}) operation.set_start_version(encode_version(request.start_version));
   operation.mutable_stored_element_hashes()->Add(request.stored_element_hashes.begin(),
                                                  request.stored_element_hashes.end());
+  operation.mutable_removed_element_hashes()->Add(request.removed_element_hashes.begin(),
+                                                  request.removed_element_hashes.end());
   operation.set_is_in_ramp(times.is_in_ramp);
   operation.set_fence_micros(request.fence_micros);
   operation.set_needs_idle_partition(request.needs_idle_partition);

@@ -24,7 +24,8 @@ struct SerialRequest {
   ClockMicros fence_micros = 0;
   // Of a read: it has not waited for kSettlementDelay, and fails with is_busy if it has to.
   bool needs_idle_partition = false;
-  ElementHashes stored_element_hashes;  // Of a write.
+  ElementHashes stored_element_hashes;  // These two are of a write.
+  ElementHashes removed_element_hashes;
 };
 
 struct SerialResult {

@@ -40,9 +40,11 @@ class ClientConnections::Client final : private net::ConnectionHandler {
         flush_timer_(owner.loop_, [this] { connection_.request_flush(); }) {
     connection_.enable_receive_times();
     connection_.attach_to_loop(owner.loop_, *this);
+    // On an idle loop, the arrival of a write without a timestamp would otherwise be uncertain.
+    owner.loop_.count_frequent_pollers(1);
   }
 
-  ~Client() override { owner_.loop_.count_frequent_pollers(polls_frequently_ ? -1 : 0); }
+  ~Client() override { owner_.loop_.count_frequent_pollers(-1); }
 
   [[nodiscard]] bool is_logged_in() const { return session_.is_logged_in(); }
 
@@ -89,9 +91,6 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   void take_output(std::string& buffer) override {
     if (is_closing_) return;
     session_.take_output(buffer);
-    // The arrival of such writes would otherwise be so uncertain on an idle loop that they are late.
-    if (session_.has_unstamped_writes() && !std::exchange(polls_frequently_, true))
-      owner_.loop_.count_frequent_pollers(1);
     has_recent_traffic_ = true;
     connection_.set_reading_paused(!session_.is_accepting_input());
     if (session_.is_finished()) start_closing();
@@ -127,7 +126,6 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   std::optional<MonotonicTime> stall_time_;
   bool has_recent_traffic_ = true;
   bool is_closing_ = false;
-  bool polls_frequently_ = false;
 };
 
 ClientConnections::ClientConnections(net::EventLoop& loop, cql::SessionHost& session_host,

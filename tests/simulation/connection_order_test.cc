@@ -84,10 +84,13 @@ TEST_F(ConnectionOrderTest, EvictedDeleteRefusesOnlyWritesOfItsPartition) {
 }
 
 // F9.
-TEST_F(ConnectionOrderTest, UncertainArrivalMakesOnlyUnstampedRequestLate) {
-  EXPECT_FALSE(receive_request(std::nullopt, 200ms)->get_version().value().is_certain());
-  EXPECT_TRUE(receive_request(std::nullopt, 20ms)->get_version().value().is_certain());
-  EXPECT_TRUE(receive_request(read_timestamp(), 200ms)->get_version().value().is_certain());
+TEST_F(ConnectionOrderTest, OnlyUnstampedRequestHasUncertainArrival) {
+  const clock::AssignedVersion assigned = receive_request(std::nullopt, 200ms)->get_version().value();
+  EXPECT_TRUE(assigned.has_uncertain_arrival());
+  EXPECT_TRUE(assigned.is_certain());
+  EXPECT_EQ(assigned.version.clock_micros - assigned.min_version_micros, 200'000);
+  EXPECT_FALSE(receive_request(std::nullopt, 20ms)->get_version().value().has_uncertain_arrival());
+  EXPECT_FALSE(receive_request(read_timestamp(), 200ms)->get_version().value().has_uncertain_arrival());
 }
 
 }  // namespace

@@ -64,8 +64,7 @@ class ConditionalExecution final : public Execution {
     const std::optional<clock::AssignedVersion> assigned = work_.get_version();
     if (!assigned) co_return restart_attempt(Restart::kAfterClockWait);
     times_ = {assigned->version.clock_micros, assigned->arrival_micros, assigned->max_visible_micros};
-    start_version_ = assigned->version;
-    start_time_ = assigned->start.time;
+    assigned_ = *assigned;
 
     const TableSchema* schema = nullptr;
     for (const BoundStatement& bound : statements_) {
@@ -80,7 +79,7 @@ class ConditionalExecution final : public Execution {
     TIDEMARK_CHECK(schema != nullptr, "a conditional request with {} statements has no write", statements_.size());
     attempt_ = std::make_unique<Attempt>(*this, *schema);
     Attempt& attempt = *attempt_;
-    if (context_.database.has_ttl_starts()) attempt.mutations.set_ttl_start(start_version_.clock_micros);
+    if (context_.database.has_ttl_starts()) attempt.mutations.set_ttl_start(assigned_.version.clock_micros);
     co_await work_.run_computation(uses_worker_, [&] { build_operation(attempt); });
     const Evaluator& evaluator = attempt.evaluator;
     if (!uses_worker_)
@@ -188,7 +187,7 @@ class ConditionalExecution final : public Execution {
     for (const auto& [key, record] : list_rows_) empty_rows[key].emplace();
     return {read_request_, make_false_conditions(attempt_->conditions.encode_conditions(empty_rows)),
             MutationBuilder(read_request_.store_name, read_request_.partition_key.value_or("")).finish_mutation(),
-            start_version_};
+            assigned_.version};
   }
 
   // A failure that rests on rows_ is reported only after a test request. Those of refuted edits run concurrently, and
@@ -214,19 +213,25 @@ class ConditionalExecution final : public Execution {
   // The mutation gets the version of its decision, so a late one could undo what started after it (P9).
   Coroutine<bool> check_order(const Attempt& attempt) {
     const TableSchema& table = attempt.schema;
-    if (table.store_name.generation > 1 && times_.start_micros <= table.generation_start_micros) co_return false;
+    const Version min_version = assigned_.get_min_version();
+    if (table.store_name.generation > 1 && min_version.clock_micros <= table.generation_start_micros) co_return false;
     if (get_age() <= clock::kMaxTimelyAge) co_return true;
     // The proposer checks the order, and unlike this search it accepts the writes that started earlier.
     if (has_timely_list_read_) co_return true;
+    // The proposer does not check the writes below assigned_.version.
+    if (assigned_.has_uncertain_arrival()) {
+      const Duration delay = assigned_.get_replication_time() - context_.database.get_hardware_time();
+      co_await sleep_for(context_.scheduler, std::max(delay, Duration::zero()));
+    }
     batch::Part part{get_partition_shard(attempt.partition_key), attempt.mutation};
-    stamp_mutation(part.mutation, start_version_);
+    stamp_mutation(part.mutation, min_version);
     co_return co_await await_callback<bool>([&](auto on_done) {
       context_.database.rule_out_overwrites(std::move(part), replication::ReadLevel::kStrong,
                                             /*min_backdated_micros=*/UINT64_MAX, std::move(on_done));
     });
   }
 
-  [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - start_time_; }
+  [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - assigned_.start.time; }
 
   // Waits while an earlier plain write of the connection to the same rows is unanswered, or an earlier conditional one
   // has not been submitted. The proposer keeps the order of submitted ones.
@@ -239,14 +244,16 @@ class ConditionalExecution final : public Execution {
     }
     // The proposer orders the writes of one round by their start versions.
     const uint64_t partition_hash = hash_table_partition(attempt_->schema.store_name, attempt_->partition_key);
-    if (!work_.try_order_write(start_version_, {&partition_hash, 1}))
+    if (!work_.try_order_write(assigned_.version, {&partition_hash, 1}))
       co_return make_write_timeout_error(Consistency::kSerial, "CAS", std::string(kInvertedWriteMessage));
     work_.mark_write_submitted(list_rows_.empty() ? ListAccess::Kind::kSubmittedWrite
                                                   : ListAccess::Kind::kSubmittedEdit);
     serial::SerialRequest request{read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation),
-                                  start_version_};
-    for (const PartitionWrite& partition : attempt_->mutations.get_partitions())
-      request.stored_element_hashes = partition.element_hashes;
+                                  assigned_.version};
+    for (const PartitionWrite& partition : attempt_->mutations.get_partitions()) {
+      request.stored_element_hashes = partition.stored_element_hashes;
+      request.removed_element_hashes = partition.removed_element_hashes;
+    }
     co_return co_await decide_request(request);
   }
 
@@ -366,8 +373,7 @@ class ConditionalExecution final : public Execution {
 
   const bool is_batch_;
   serial::RequestTimes times_;
-  Version start_version_;
-  MonotonicTime start_time_;
+  clock::AssignedVersion assigned_;
   ListRows list_rows_;
   uint64_t declared_table_id_ = 0;
   ListAccesses declared_accesses_;

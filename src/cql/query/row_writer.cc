@@ -94,11 +94,11 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
     lists_[column.attribute_id].assigned_value_hash = compute_token(value.bytes);
   }
   const ValueList components = split_value(*operation.value.type, value.bytes);
-  if (column.type->kind == TypeKind::kList &&
-      (operation.kind == OperationKind::kRemove) == partition_.versions.has_value()) {
-    for (const Value& component : components) record_element(column, component.bytes);
+  if (column.type->kind == TypeKind::kList) {
+    for (const Value& component : components)
+      record_element(column, component.bytes, /*is_removed=*/operation.kind == OperationKind::kRemove);
     if (operation.kind == OperationKind::kSet || operation.kind == OperationKind::kPrepend)
-      record_element(column, std::nullopt);
+      record_element(column, std::nullopt, /*is_removed=*/false);
   }
   operation.kind == OperationKind::kRemove
       ? remove_elements(column, components)
@@ -241,8 +241,8 @@ void RowWriter::set_keyed_element(const Column& column, std::string_view key, st
 }
 
 void RowWriter::set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion) {
-  if (value.is_null() == partition_.versions.has_value()) record_element(column, std::nullopt);
-  if (!value.is_null() && !partition_.versions) record_element(column, value.bytes);
+  record_element(column, std::nullopt, /*is_removed=*/value.is_null());
+  if (!value.is_null()) record_element(column, value.bytes, /*is_removed=*/false);
   partition_.changes_near_expiry |=
       !value.is_null() && ttl_seconds_ != 0 && std::chrono::seconds(ttl_seconds_) <= kMaxEffectDelay;
   List* list = read_list(column);
@@ -302,8 +302,9 @@ void RowWriter::find_other_updates(const Version& version, const List& list) {
   }
 }
 
-void RowWriter::record_element(const Column& column, std::optional<std::string_view> value) {
-  serial::ElementHashes& hashes = partition_.element_hashes;
+void RowWriter::record_element(const Column& column, std::optional<std::string_view> value, bool is_removed) {
+  if (!is_removed && partition_.versions) return;
+  serial::ElementHashes& hashes = is_removed ? partition_.removed_element_hashes : partition_.stored_element_hashes;
   if (!hashes.empty() && hashes.back() == serial::kAnyElementHash) return;
   std::string key = encode_number(column.attribute_id);
   append_sized(key, clustering_key_ != nullptr ? std::string_view(*clustering_key_) : "");

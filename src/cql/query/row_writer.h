@@ -61,8 +61,8 @@ struct PartitionWrite {
   // and that another attempt of it may have updated.
   ClockMicros first_other_update_micros = UINT64_MAX;
   std::optional<MutationBuilder> read_lists;  // Sets a whole cell for each list that the mutation reads.
-  // The list elements that a plain write removes, or that a conditional one stores.
-  serial::ElementHashes element_hashes;
+  serial::ElementHashes removed_element_hashes;
+  serial::ElementHashes stored_element_hashes;  // Only of a conditional write.
 };
 
 struct EvaluatedOperation {
@@ -125,8 +125,8 @@ class RowWriter {
   void find_other_updates(const Version& version, const List& list);
   // `spares_assigned_key` keeps the value that a concurrent repetition of the list's assignment gives the element.
   void delete_list_element(const Column& column, std::string_view element_key, bool spares_assigned_key);
-  // Adds to partition_.element_hashes. Without `value`, the hash stands for the indexes of the list.
-  void record_element(const Column& column, std::optional<std::string_view> value);
+  // Adds to the element hashes of partition_. Without `value`, the hash stands for the indexes of the list.
+  void record_element(const Column& column, std::optional<std::string_view> value, bool is_removed);
   void add_whole_cell(std::optional<MutationBuilder>& probe, const Column& column);
   [[nodiscard]] ListRowKey make_list_row_key() const;
   // Whether the write has read stored elements of this list, in order to edit them.

@@ -73,7 +73,7 @@ serial::PartitionCells find_used_cells(const PartitionWrite& partition, const Ve
   if (partition.read_lists) {
     add_cells(*partition.read_lists);
     cells.read_footprint = cells.footprint;
-    cells.removed_element_hashes = partition.element_hashes;
+    cells.removed_element_hashes = partition.removed_element_hashes;
   }
   add_cells(partition.builder);
   return cells;
@@ -239,6 +239,12 @@ class WriteExecution final : public Execution {
       if (precedes_generation(*write.schema)) [[unlikely]] {
         return discard_write(*write.schema, evaluation);
       }
+      if (write.schema->store_name.generation > 1 &&
+          assigned_.get_min_version().clock_micros <= write.schema->generation_start_micros) [[unlikely]] {
+        evaluator.record_error(make_timeout_error(
+            "The write was not executed: it may have arrived before its table was truncated or created again"));
+        return;
+      }
       evaluator.values = bound.values;
       evaluator.set_generated_values(&inputs.generated_values);
       if (!is_repetition(write, inputs)) {
@@ -334,6 +340,7 @@ class WriteExecution final : public Execution {
   }
 
   Coroutine<> sleep_until_age(Duration age) {
+    if (assigned_.min_version_micros != 0) age += assigned_.start.arrival_time - assigned_.start.time;
     co_await sleep_for(context_.scheduler, std::max(age - get_age(), Duration::zero()));
   }
 
@@ -402,7 +409,8 @@ class WriteExecution final : public Execution {
       list_read_level_ = replication::ReadLevel::kStrong;
       list_bytes_ = 0;
     }
-    const ClockMicros concurrent_micros = assigned_.is_certain() ? get_version_lead().count() : 0;
+    const ClockMicros concurrent_micros =
+        assigned_.is_certain() && !assigned_.has_uncertain_arrival() ? get_version_lead().count() : 0;
     co_return co_await check_list_indexes(concurrent_micros);
   }
 
@@ -441,7 +449,7 @@ class WriteExecution final : public Execution {
   // after another attempt of this one could be acknowledged, or that may have preceded this late one. The
   // writes up to `concurrent_micros` above this one's version do not count.
   Coroutine<absl::Status> check_list_indexes(ClockMicros concurrent_micros) {
-    const Version max_concurrent_version{assigned_.version.clock_micros + concurrent_micros};
+    const Version max_concurrent_version{assigned_.get_min_version().clock_micros + concurrent_micros};
     if (read_latest_micros() <= max_concurrent_version.clock_micros) co_return absl::OkStatus();
     bool are_unchanged = true;
     for (PartitionWrite& partition : get_partitions()) {

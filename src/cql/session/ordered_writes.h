@@ -18,8 +18,6 @@ class OrderedWrites {
     Version version;
   };
 
-  [[nodiscard]] bool is_empty() const { return writes_.empty(); }
-
   // Whether `position` and that of a write to one of the partitions have their versions against the order of arrival.
   [[nodiscard]] bool has_inversion(const Position& position, std::span<const uint64_t> partition_hashes) const {
     if (!is_below(position, max_position_)) return false;

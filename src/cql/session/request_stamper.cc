@@ -149,11 +149,10 @@ clock::RequestStart RequestStamper::date_arrival(const RequestStamp& stamp,
                                                  const clock::ClockReference& reference) const {
   const MonotonicTime arrival_time = stamp.start_.arrival_time;
   const MonotonicTime min_time = std::max(arrival_time - stamp.arrival_uncertainty_, last_start_time_);
-  // No write starts and is acknowledged within a shorter interval. A longer one makes the request late, so that it is
-  // logged only if both ends give the same data.
-  const bool is_uncertain = arrival_time - min_time > clock::kDefaultTimelyAge;
-  clock::RequestStart start = reference.date_arrival(is_uncertain ? min_time : arrival_time);
-  start.arrival_time = arrival_time;
+  // Only the upper bound is certain to follow the sending, so it determines the version.
+  clock::RequestStart start = reference.date_arrival(arrival_time);
+  // No write starts and is acknowledged within a shorter interval.
+  if (arrival_time - min_time > clock::kDefaultTimelyAge) start.time = min_time;
   return start;
 }
 
@@ -175,6 +174,12 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   if (!stamp.version_->is_dated) return true;
   const ClockMicros version_micros = stamp.version_->version.clock_micros;
   max_version_micros_ = std::max(max_version_micros_, version_micros);
+  if (!timestamp_micros && stamp.get_arrival_age() > Duration::zero()) {
+    const ClockMicros interval_micros = stamp.get_arrival_age() / std::chrono::microseconds(1);
+    stamp.version_->min_version_micros =
+        std::max(version_micros - std::min(interval_micros, version_micros), max_lower_bound_micros_ + 1);
+  }
+  max_lower_bound_micros_ = std::max(max_lower_bound_micros_, stamp.version_->get_min_version().clock_micros);
   if (!timestamp_micros) {
     max_unstamped_micros_ = version_micros;
     return true;

@@ -83,8 +83,6 @@ class RequestStamper {
   RequestStamper(coordination::Database& database, std::function<ClockMicros()> read_wall_clock)
       : database_(database), read_wall_clock_(std::move(read_wall_clock)) {}
 
-  [[nodiscard]] bool has_unstamped_writes() const { return !unstamped_writes_.is_empty(); }
-
   // Extrapolates from the last accepted timestamp, without reading a clock. The parameters are those of a RequestStamp.
   [[nodiscard]] bool is_probably_late(std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time) const {
     using std::chrono::microseconds;
@@ -121,6 +119,7 @@ class RequestStamper {
   MonotonicTime last_start_time_;
   int64_t last_timely_timestamp_micros_ = 0;
   ClockMicros max_version_micros_ = 0;
+  ClockMicros max_lower_bound_micros_ = 0;   // Of AssignedVersion::get_min_version.
   std::list<RequestStamp*> waiting_stamps_;  // Those without a verdict or version, in the order of arrival.
 };
 

@@ -127,8 +127,6 @@ void Session::receive_bytes(std::string_view bytes, Admission admission, Monoton
   dispatch_bytes(client_, bytes, admission, has_exact_end);
 }
 
-bool Session::has_unstamped_writes() const { return client_->stamper.has_unstamped_writes(); }
-
 void Session::take_output(std::string& buffer) { client_->take_output(buffer); }
 
 void Session::release_output() { client_->release_output(); }

@@ -127,9 +127,6 @@ class Session {
                      MonotonicTime receive_time = MonotonicTime::max(),
                      MonotonicTime min_receive_time = MonotonicTime::max(), bool has_exact_end = false);
 
-  // Whether it has had a write without a timestamp.
-  [[nodiscard]] bool has_unstamped_writes() const;
-
   // Clears `buffer` and swaps it with the pending output. Call it only when the previous output has been written, so
   // that a client that does not read is subject to backpressure.
   void take_output(std::string& buffer);

@@ -118,7 +118,7 @@ ResultCoroutine execute_schema_statement(ClientRequest& request, bool may_repeat
       .catalog = loop.catalog,
       .database = loop.database,
       .age = request.stamp.get_age(),
-      .start_micros = request.get_version().value_or(clock::AssignedVersion()).version.clock_micros,
+      .start_micros = request.get_version().value_or(clock::AssignedVersion()).get_min_version().clock_micros,
       .statement = request.statement->schema_statement,
       .role = role,
       .topology = loop.topology,

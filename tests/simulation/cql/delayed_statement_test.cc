@@ -212,6 +212,28 @@ TEST_F(DelayedStatementTest, RepeatedWriteDoesNotGetLaterDefaultTtl) {
   EXPECT_THAT(read_column("l"), ElementsAre());
 }
 
+// K1304
+TEST_F(DelayedStatementTest, WriteDuringAlterationKeepsItsFirstDefaultTtl) {
+  constexpr int kWriteCount = 12;
+  const auto format_row = [](int index) { return fmt::format(" WHERE k = {{key}} AND c = {}", index); };
+  start_call(kEast, make_request("ALTER TABLE {table} WITH default_time_to_live = 4"));
+  std::vector<Request> writes;
+  for (int index = 0; index < kWriteCount; ++index) {
+    writes.push_back(make_request("UPDATE {table} SET a = 1" + format_row(index)));
+    simulator_.run_for(60ms);
+    start_call(kWest, writes.back());
+  }
+  const auto count_rows = [&] {
+    return run_attempt(kEast, make_request("SELECT a FROM {table} WHERE k = {key}")).find_result()->rows.size();
+  };
+  simulator_.run_for(4500ms);
+  const size_t permanent_count = count_rows();
+  EXPECT_GT(permanent_count, 0);
+  for (const Request& write : writes) start_call(kEurope, write);
+  simulator_.run_for(3s);
+  EXPECT_EQ(count_rows(), permanent_count);
+}
+
 // F76
 TEST_F(DelayedStatementTest, TtlOfConditionalWriteCountsFromTimestamp) {
   const Duration start_time = simulator_.get_time();
@@ -257,6 +279,27 @@ TEST_F(DelayedStatementTest, ConditionalWriteDoesNotUndoLaterRemoval) {
     EXPECT_THAT(run_attempt(kWest, write).describe_call(), HasSubstr("WriteTimeout"));
     EXPECT_THAT(read_column("l"), ElementsAre(1)) << assignment;
   }
+}
+
+// K1303
+TEST_F(DelayedStatementTest, ConditionalWriteDoesNotUndoLaterConditionalRemoval) {
+  execute_statement("INSERT INTO {table} (k, c, l) VALUES ({key}, 0, [1])");
+  const Request append = make_request("UPDATE {table} SET l = l + [2] WHERE {row} IF EXISTS");
+  simulator_.run_for(100ms);
+  execute_statement("UPDATE {table} SET l = l - [2] WHERE {row} IF EXISTS");
+  EXPECT_THAT(run_attempt(kWest, append).describe_call(), HasSubstr("WriteTimeout"));
+  EXPECT_THAT(read_column("l"), ElementsAre(1));
+}
+
+TEST_F(DelayedStatementTest, ConditionalAppendPassesEarlierConditionalRemovalWithLaterBallot) {
+  execute_statement("INSERT INTO {table} (k, c, l) VALUES ({key}, 0, [1])");
+  const Request removal = make_request("UPDATE {table} SET l = l - [2] WHERE {row} IF EXISTS");
+  simulator_.run_for(1ms);
+  const Request append = make_request("UPDATE {table} SET l = l + [2] WHERE {row} IF EXISTS");
+  simulator_.run_for(100ms);
+  execute_request(removal);
+  execute_request(append);
+  EXPECT_THAT(read_column("l"), ElementsAre(1, 2));
 }
 
 TEST_F(DelayedStatementTest, ConditionalAssignmentDoesNotUndoLaterDeletionByIndex) {

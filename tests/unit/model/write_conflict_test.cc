@@ -74,6 +74,18 @@ TEST(WriteConflictTest, EqualValuesConflictIfTheyExpireASecondApart) {
   }
 }
 
+// K1304
+TEST(WriteConflictTest, LowerAttemptWithAnotherTtlConflicts) {
+  const Change expiring = [](MutationBuilder& builder) {
+    builder.begin_row("b");
+    builder.set_cell(1, "value", /*ttl_seconds=*/10);
+  };
+  constexpr Version kLowerAttemptVersion{kLateMicros, kFirstBackdatedCounter, 1};
+  EXPECT_TRUE(has_conflict(expiring, set_cells("b", {1}, "value"), kLowerAttemptVersion));
+  EXPECT_FALSE(has_conflict(expiring, expiring, kLowerAttemptVersion));
+  EXPECT_FALSE(has_conflict(expiring, set_cells("b", {1}, "value"), kLateMicros - 1));
+}
+
 TEST(WriteConflictTest, DeletesConflictOnlyWithValuesThatTheyCover) {
   EXPECT_TRUE(has_conflict(set_cells("b", {1}, "late"), delete_range({"a", "c"})));
   EXPECT_TRUE(has_conflict(delete_range({"a", "c"}), set_cells("b", {1}, "other")));
