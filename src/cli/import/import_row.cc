@@ -196,6 +196,20 @@ bool align_list_elements(const cql::TableSchema& table, ImportRow& source, const
   return true;
 }
 
+bool has_dated_import_version(const ImportRow& target) {
+  return std::ranges::any_of(list_cells(target), [](const Cell& cell) {
+    return cell.version.clock_micros != 0 && is_import_version(cell.version);
+  });
+}
+
+void convert_to_dated_versions(ImportRow& source) {
+  std::vector<Cell> cells = list_cells(source);
+  for (Cell& cell : cells) cell.version = make_dated_import_version(get_import_time(cell.version));
+  std::string record;
+  append_record(record, kCompactStoreFormat, Version{}, cells);
+  source.record = std::move(record);
+}
+
 absl::Status append_row_mutations(const cql::TableSchema& table, const ImportRow& row,
                                   std::vector<std::string>& mutations) {
   std::optional<MutationBuilder> builder;

@@ -53,6 +53,12 @@ bool has_periodic_list_growth(const cql::TableSchema& table, const ImportRow& ta
 // without a change, if `source` does not have those elements in that order, or the index of one with a TTL is unknown.
 [[nodiscard]] bool align_list_elements(const cql::TableSchema& table, ImportRow& source, const ImportRow& target);
 
+// Whether a cell of `target` has a make_dated_import_version, which only a later one of that form replaces.
+bool has_dated_import_version(const ImportRow& target);
+
+// Gives the cells of `source` the make_dated_import_version of their read.
+void convert_to_dated_versions(ImportRow& source);
+
 // Appends the mutations that store a row of the source. Returns InvalidArgument if one of its values exceeds a write.
 absl::Status append_row_mutations(const cql::TableSchema& table, const ImportRow& row,
                                   std::vector<std::string>& mutations);

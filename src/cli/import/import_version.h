@@ -11,11 +11,16 @@ namespace tidemark::cli {
 constexpr ClockMicros make_import_time(ClockMicros read_micros) { return read_micros / 1000; }
 constexpr bool is_import_time(ClockMicros time_micros) { return time_micros < ClockMicros{1} << 44; }
 
+// The version of an imported cell in an ordinary store. Release 0.6 also used it in a backfill store.
+constexpr Version make_dated_import_version(ClockMicros import_time) {
+  return {.clock_micros = import_time, .writer_id = 2};
+}
+
 // A backfill store takes any USING TIMESTAMP, so its imported cells have the clock reading zero.
 constexpr Version make_import_version(const StoreName& store_name, ClockMicros read_micros) {
   if (store_name.format == kBackfillStoreFormat)
     return {.logical_counter = 1, .writer_id = make_import_time(read_micros)};
-  return {.clock_micros = make_import_time(read_micros), .writer_id = 2};
+  return make_dated_import_version(make_import_time(read_micros));
 }
 
 // Returns the make_import_time of the read behind `version`.

@@ -166,8 +166,13 @@ class TableComparison {
                  !are_same_rows(rows.target, previous.at(key).target)) {
         continue;
       }
+      Version version = make_import_version(table_.store_name, read_micros);
+      if (version.clock_micros == 0 && rows.target && has_dated_import_version(*rows.target)) {
+        version = make_dated_import_version(get_import_time(version));
+        if (rows.source) convert_to_dated_versions(*rows.source);
+      }
       if (rows.source) TIDEMARK_RETURN_IF_ERROR(append_row_mutations(table_, *rows.source, mutations));
-      mutations.push_back(make_removal_mutation(table_, key, make_import_version(table_.store_name, read_micros)));
+      mutations.push_back(make_removal_mutation(table_, key, version));
     }
     return target_.write_mutations(std::move(mutations));
   }
