@@ -196,6 +196,29 @@ absl::Status BlockCombiner::flush_blocks() {
   return consume_block_(std::exchange(block_, {}));
 }
 
+absl::Status shift_expiry_times(int64_t shift_micros, RowBlock& block) {
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string bytes, decompress_bytes(block.compressed_rows()));
+  std::string shifted_bytes;
+  ByteReader reader(bytes);
+  while (!reader.is_at_end()) {
+    const auto tag = reader.read_fixed<Tag>();
+    append_fixed(shifted_bytes, tag);
+    if (tag < Tag::kTable || tag > Tag::kRowMarker) reader.set_failed();
+    if (tag == Tag::kTable) append_fixed(shifted_bytes, reader.read_fixed<uint64_t>());
+    if (tag == Tag::kPartition || tag == Tag::kRow) append_sized(shifted_bytes, reader.read_sized());
+    if (tag < Tag::kValue) continue;
+    const auto expiry_micros = static_cast<int64_t>(reader.read_varint());
+    append_varint(shifted_bytes, expiry_micros == 0 ? 0 : std::max<int64_t>(expiry_micros + shift_micros, 1));
+    if (tag == Tag::kRowMarker) continue;
+    append_varint(shifted_bytes, reader.read_varint());
+    if (tag == Tag::kElement) append_sized(shifted_bytes, reader.read_sized());
+    append_sized(shifted_bytes, reader.read_sized());
+  }
+  if (!reader.is_ok()) return absl::InvalidArgumentError("the row block is malformed");
+  block.set_compressed_rows(compress_bytes(shifted_bytes));
+  return absl::OkStatus();
+}
+
 absl::StatusOr<BlockMutations> decode_row_block(const WriteRequest& request, ClockMicros now_micros) {
   for (const auto& [table_id, store] : request.targets()) {
     if (!is_system_store(get_store_name(store))) continue;

@@ -53,6 +53,9 @@ class BlockCombiner {
   std::string bytes_;
 };
 
+// Adds `shift_micros` to every expiry time in `block`. Returns InvalidArgument if the block is malformed.
+absl::Status shift_expiry_times(int64_t shift_micros, RowBlock& block);
+
 struct BlockMutations {
   std::vector<std::string> mutations;  // Without versions. Each ends with the cell that reaches 64 KiB.
   std::vector<size_t> offsets;         // For each mutation, the start_offset that selects it and all later ones.

@@ -37,8 +37,13 @@ WallOffsets list_wall_offsets(const cluster::ClusterRecord& record) {
     // A version is a whole lead after its write's start, and can equal its acknowledgement. Half a lead tolerates
     // the drift that an epoch does not follow, in both directions.
     offset.set_offset_micros(epoch.wall_offset_micros() + epoch.lead_micros() / 2);
-    if (index == 0) continue;
-    mark_ambiguous_times(offsets[index - 1].offset_micros(), epoch.previous_end_micros(), kMaxEpochDelayMicros, offset);
+    if (index > 0) {
+      mark_ambiguous_times(offsets[index - 1].offset_micros(), epoch.previous_end_micros(), kMaxEpochDelayMicros,
+                           offset);
+    } else if (std::abs(epoch.wall_offset_micros()) >= kMinStepMicros) {
+      // The step that caused this offset may lie anywhere in the forgotten epochs. The cluster's first epoch has none.
+      offset.set_ambiguous_end_micros(std::max(epoch.first_timestamp_micros(), epoch.previous_end_micros()));
+    }
   }
   return offsets;
 }
@@ -67,11 +72,11 @@ std::vector<ClockMicros> list_cluster_times(const WallOffsets& offsets, ClockMic
   const auto time_micros = static_cast<int64_t>(wall_micros);
   int64_t offset_micros = offsets.empty() ? 0 : offsets[0].offset_micros();
   std::set<int64_t> candidates;
-  for (int index = 1; index < offsets.size(); ++index) {
+  for (int index = 0; index < offsets.size(); ++index) {
     const WallOffset& offset = offsets[index];
     if (time_micros >= offset.start_micros()) offset_micros = offset.offset_micros();
     if (time_micros >= offset.ambiguous_start_micros() && time_micros < offset.ambiguous_end_micros())
-      candidates.insert({offsets[index - 1].offset_micros(), offset.offset_micros()});
+      candidates.insert({index == 0 ? 0 : offsets[index - 1].offset_micros(), offset.offset_micros()});
   }
   candidates.insert(offset_micros);
   std::vector<ClockMicros> times;

@@ -9,7 +9,8 @@
 
 namespace tidemark::backup {
 
-// Oldest first. The first also stands for earlier times, and an empty list for the offset zero.
+// Oldest first. The first also stands for the earlier times that are not ambiguous, and an empty list for the offset
+// zero.
 using WallOffsets = google::protobuf::RepeatedPtrField<WallOffset>;
 
 // Those of the agreed timestamp epochs, of which the record keeps only the latest.

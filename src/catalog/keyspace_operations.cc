@@ -23,8 +23,11 @@ Edit make_keyspace_edit(EventMessage::Change change, const KeyspaceDescriptor& k
 }
 
 // Tells an archiver up to which time the history is complete.
-void record_history_change(const Environment& environment, KeyspaceOptions& options) {
+void record_history_change(const Environment& environment, uint32_t previous_seconds, KeyspaceOptions& options) {
   constexpr int kMaxChangeCount = 8;
+  // The entry with change_count 0 holds the retention at the creation.
+  if (options.history_change_count() == 0 && previous_seconds != 0)
+    options.add_history_changes()->set_retention_seconds(previous_seconds);
   options.set_history_change_count(options.history_change_count() + 1);
   if (options.history_changes_size() == kMaxChangeCount) options.mutable_history_changes()->DeleteSubrange(0, 1);
   HistoryChange& change = *options.add_history_changes();
@@ -246,7 +249,8 @@ void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t
     KeyspaceOptions& options = *keyspace.mutable_options();
     const uint32_t previous_seconds = options.history_retention_seconds();
     TIDEMARK_RETURN_IF_ERROR(editor(options));
-    if (options.history_retention_seconds() != previous_seconds) record_history_change(context.environment, options);
+    if (options.history_retention_seconds() != previous_seconds)
+      record_history_change(context.environment, previous_seconds, options);
     Edit edit = make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);
     // A write that was planned earlier may lack its tag.
     if (options.history_retention_seconds() != 0) edit.enforcement = {keyspace.keyspace_id()};

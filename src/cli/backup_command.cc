@@ -49,6 +49,7 @@ absl::Status write_plan(ClusterClient& client, const TransferOptions& options, c
   manifest.set_start_time_micros(client.estimate_cluster_time() - elapsed.count());
   TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, client.fetch_record());
   manifest.set_cluster_format(record.active_format());
+  manifest.set_cluster_id(record.cluster_id());
   manifest.set_wall_offset_micros(
       backup::find_wall_offset(backup::list_wall_offsets(record), manifest.start_time_micros()));
   std::random_device random;

@@ -40,7 +40,7 @@ absl::Status report_repair(const RepairOptions& options) {
   TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(options.admin));
   TIDEMARK_ASSIGN_OR_RETURN(server::RepairReply reply,
                             post_repair_request(client, options.accepts_loss, /*is_first_request=*/true));
-  if (reply.is_history_loss_unrecorded()) {
+  if (options.accepts_loss && (!reply.has_is_history_loss_unrecorded() || reply.is_history_loss_unrecorded())) {
     fmt::print(stderr,
                "warning: an archiver cannot learn of this loss; afterwards, set history_retention_seconds of each "
                "archived keyspace to 0 and back\n");

@@ -9,6 +9,7 @@
 #include "backup/backup_files.h"
 #include "backup/row_block.h"
 #include "backup/shard_file.h"
+#include "backup/wall_offsets.h"
 #include "catalog/counter_tables.h"
 #include "cli/archive/archive_replay.h"
 #include "cli/backup/parallel_steps.h"
@@ -119,11 +120,24 @@ absl::StatusOr<ClockMicros> verify_files(const Options& options, const backup::M
   return std::ranges::max(read_times);
 }
 
+// Returns what converts an expiry time from the source's cluster time to the target's, at the same wall clock time.
+absl::StatusOr<int64_t> compute_expiry_shift(ClusterClient& client, const backup::Manifest& manifest) {
+  constexpr int64_t kMinShiftMicros = 250'000;  // Exceeds the drift and the difference of the version leads.
+  TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, client.fetch_record());
+  // TTLs run on the cluster time, so a step of the source's own wall clocks does not affect them.
+  if (manifest.cluster_id() == 0 || manifest.cluster_id() == record.cluster_id()) return 0;
+  const int64_t shift_micros =
+      backup::find_wall_offset(backup::list_wall_offsets(record), client.estimate_cluster_time()) -
+      manifest.wall_offset_micros();
+  return std::abs(shift_micros) < kMinShiftMicros ? 0 : shift_micros;
+}
+
 // Returns the number of rows written.
 absl::StatusOr<uint64_t> write_rows(ClusterClient& client, const Options& options, const backup::Manifest& manifest,
                                     TargetTables targets) {
   for (const uint64_t table_id : manifest.empty_table_ids()) targets.erase(table_id);
   if (targets.empty()) return 0;
+  TIDEMARK_ASSIGN_OR_RETURN(const int64_t shift_micros, compute_expiry_shift(client, manifest));
   std::atomic<uint64_t> row_count = 0;
   const auto write_block = [&](uint32_t shard, backup::RowBlock block, uint64_t& last_row_hash) -> absl::Status {
     backup::WriteRequest request;
@@ -135,6 +149,7 @@ absl::StatusOr<uint64_t> write_rows(ClusterClient& client, const Options& option
       if (keyspace_ids.insert(target.guard.keyspace_id()).second) *request.add_guards() = target.guard;
     }
     if (request.targets().empty()) return absl::OkStatus();
+    if (shift_micros != 0) TIDEMARK_RETURN_IF_ERROR(backup::shift_expiry_times(shift_micros, block));
     request.set_shard(shard);
     *request.mutable_block() = std::move(block);
     backup::WriteReply reply;

@@ -1,5 +1,6 @@
 #include "cli/archive/archive_replay.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -270,14 +271,20 @@ class Replay {
 absl::Status replay_archive(ReplayOptions options, const std::string& output_directory) {
   const backup::ArchiveStore archive(options.archive_directory);
   TIDEMARK_ASSIGN_OR_RETURN(const Series series, select_series(archive, options));
-  if (!options.is_cluster_time && options.time_micros > series.wall_offsets_end_micros()) {
+  if (!options.is_cluster_time &&
+      (options.time_micros > series.wall_offsets_end_micros() ||
+       (!series.wall_offsets().empty() &&
+        static_cast<int64_t>(options.time_micros) <
+            series.wall_offsets(0).start_micros() + series.wall_offsets(0).offset_micros()))) {
     fmt::print(stderr,
-               "warning: release 0.6 has archived this time without its wall offset, so --at is off by any "
+               "warning: this time was archived without its wall offset, so --at may be off by an "
                "earlier step of the nodes' wall clocks\n");
   }
   TIDEMARK_ASSIGN_OR_RETURN(const backup::ArchiveLabel label, archive.read_label());
   backup::Manifest manifest;
   manifest.set_cluster_format(label.cluster_format());
+  if (uint64_t cluster_id = 0; !series.wall_offsets().empty() && absl::SimpleHexAtoi(label.cluster_id(), &cluster_id))
+    manifest.set_cluster_id(cluster_id);
   manifest.set_wall_offset_micros(backup::find_wall_offset(series.wall_offsets(), options.time_micros));
   TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(),
                             get_schema_at(series, options.time_micros, options.table_names));

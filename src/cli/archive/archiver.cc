@@ -64,7 +64,10 @@ bool may_have_expired(const Round& round, ClockMicros version_micros, uint32_t r
 
 // Returns why the fetched history may be incomplete, or an empty string.
 std::string find_gap(const Round& round, const Series& series) {
-  if (series.has_recovery_sum() && series.recovery_sum() != round.fetched.recovery_sum)
+  // Without a recovery_sum, only a series from the creation has a base copy and needs earlier history.
+  if (series.has_recovery_sum()
+          ? series.recovery_sum() != round.fetched.recovery_sum
+          : !series.base_copies().empty() && round.fetched.last_loss_micros >= series.fetched_micros())
     return "`repair --accept-loss` or `tidemark recover` has changed the cluster";
   if (may_have_expired(round, series.fetched_micros(), series.keyspace().options().history_retention_seconds()))
     return "its history expired before it was archived";
@@ -83,8 +86,9 @@ std::optional<ClockMicros> find_history_end(const Round& round, const Series& se
     if (recorded != options.history_changes().end()) change = *recorded;
     const ClockMicros end_micros =
         std::max<ClockMicros>(change.clock_micros(), kMaxWriteAgeMicros) - kMaxWriteAgeMicros;
+    // Unlike fetched_micros, series.end_micros() advances only in a round that has checked the changes.
     if (change.retention_seconds() == 0 ||
-        may_have_expired(round, std::max<ClockMicros>(end_micros, series.fetched_micros()), change.retention_seconds()))
+        may_have_expired(round, std::max<ClockMicros>(end_micros, series.end_micros()), change.retention_seconds()))
       return end_micros;
   }
   return std::nullopt;
@@ -157,12 +161,34 @@ bool extend_series(const Round& round, Series& series) {
   return true;
 }
 
+// Returns the lowest retention since the creation, or zero if the descriptor lacks one of the values.
+uint32_t find_min_retention_seconds(const catalog::KeyspaceOptions& options) {
+  if (options.history_change_count() == 0) return options.history_retention_seconds();
+  if (static_cast<uint32_t>(options.history_changes_size()) != options.history_change_count() + 1) return 0;
+  return std::ranges::min(options.history_changes(), {}, &catalog::HistoryChange::retention_seconds)
+      .retention_seconds();
+}
+
+// Whether a round that starts at `now_micros` fetches the first history entries of `keyspace` before they expire.
+bool is_creation_retained(const KeyspaceDescriptor& keyspace, ClockMicros now_micros) {
+  return keyspace.statement_times().creation_micros() +
+             find_min_retention_seconds(keyspace.options()) * kMicrosPerSecond >
+         now_micros + kMaxWriteAgeMicros + 2 * kCopySliceMicros;
+}
+
 // Returns the series of a keyspace whose whole past is in its history, so that its base copy is empty.
 Series make_series_from_creation(const KeyspaceDescriptor& keyspace) {
   const ClockMicros creation_micros = keyspace.statement_times().creation_micros();
   Series series;
   series.set_series_id(generate_nonzero_id<uint64_t>());
   *series.mutable_keyspace() = keyspace;
+  // The first round then checks every change of the retention.
+  if (catalog::KeyspaceOptions& options = *series.mutable_keyspace()->mutable_options();
+      options.history_change_count() != 0) {
+    options.set_history_retention_seconds(options.history_changes(0).retention_seconds());
+    options.set_history_change_count(0);
+    options.clear_history_changes();
+  }
   series.set_fetched_micros(creation_micros - kMaxWriteAgeMicros);
   backup::BaseCopy& base = *series.add_base_copies();
   base.set_start_micros(series.fetched_micros());
@@ -206,7 +232,7 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
 
   // Their heads precede those that pass their notices. The next round fetches their history.
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<Series> dropped_series,
-                            start_dropped_series(round.fetched.dropped_keyspaces));
+                            start_dropped_series(round.fetched.dropped_keyspaces, round.fetched.clock_micros));
   progress.keyspace_count = progress.pending_keyspace_count = dropped_series.size();
   std::vector<Series*> changed_series;
   listed_stores_.clear();
@@ -310,7 +336,7 @@ absl::Status Archiver::start_new_series(const Schemas& schemas, ClockMicros now_
 }
 
 bool Archiver::can_start_at_creation(const KeyspaceDescriptor& keyspace) const {
-  return keyspace.options().history_change_count() == 0 &&
+  return find_min_retention_seconds(keyspace.options()) != 0 &&
          keyspace.statement_times().creation_micros() > kMaxWriteAgeMicros &&
          std::ranges::none_of(ended_series_, [&](const Series& ended) {
            return ended.keyspace().keyspace_id() == keyspace.keyspace_id();
@@ -330,11 +356,16 @@ absl::Status Archiver::enforce_changed_retentions(const Schemas& schemas) {
 }
 
 absl::StatusOr<std::vector<Series>> Archiver::start_dropped_series(
-    const std::map<uint64_t, KeyspaceDescriptor>& keyspaces) {
+    const std::map<uint64_t, KeyspaceDescriptor>& keyspaces, ClockMicros now_micros) {
   std::vector<Series> new_series;
   for (const auto& [keyspace_id, keyspace] : keyspaces) {
     const bool is_selected = options_.keyspace_name.empty() || options_.keyspace_name == keyspace.name();
     if (!is_selected || !can_start_at_creation(keyspace)) continue;
+    // Expired history is a gap only if the keyspace was created after a round of this archive.
+    const bool follows_round =
+        label_.search_end_micros() != 0 &&
+        keyspace.statement_times().creation_micros() + kMaxWriteAgeMicros > label_.search_end_micros();
+    if (!follows_round && !is_creation_retained(keyspace, now_micros)) continue;
     TIDEMARK_RETURN_IF_ERROR(store_.write_series(new_series.emplace_back(make_series_from_creation(keyspace))));
   }
   return new_series;
@@ -347,8 +378,7 @@ absl::Status Archiver::store_search_end(ClockMicros end_micros) {
 }
 
 absl::StatusOr<Series> Archiver::create_series(const KeyspaceDescriptor& keyspace, ClockMicros now_micros) {
-  const ClockMicros expiry_micros = keyspace.statement_times().creation_micros() + get_retention_micros(keyspace);
-  if (can_start_at_creation(keyspace) && expiry_micros > now_micros + kMaxWriteAgeMicros + 2 * kCopySliceMicros)
+  if (can_start_at_creation(keyspace) && is_creation_retained(keyspace, now_micros))
     return make_series_from_creation(keyspace);
   Series series;
   series.set_series_id(generate_nonzero_id<uint64_t>());

@@ -56,7 +56,7 @@ class Archiver {
   absl::Status enforce_changed_retentions(const Schemas& schemas);
   // For the keyspaces that were created and dropped between two rounds.
   absl::StatusOr<std::vector<backup::Series>> start_dropped_series(
-      const std::map<uint64_t, catalog::KeyspaceDescriptor>& keyspaces);
+      const std::map<uint64_t, catalog::KeyspaceDescriptor>& keyspaces, ClockMicros now_micros);
   absl::Status store_search_end(ClockMicros end_micros);
   absl::StatusOr<backup::Series> create_series(const catalog::KeyspaceDescriptor& keyspace, ClockMicros now_micros);
   absl::Status continue_base_copies(ClockMicros deadline_micros);

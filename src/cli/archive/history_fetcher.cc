@@ -116,7 +116,9 @@ class HistoryFetcher {
     if (record.parsed_key.partition_key == kHistoryLossPartitionKey) {
       Cell cell;
       const MutexLock lock(mutex_);
-      if (RecordReader(record.record).read_cell(cell)) result_.recovery_sum += cell.version.clock_micros;
+      if (!RecordReader(record.record).read_cell(cell)) return absl::OkStatus();
+      result_.recovery_sum += cell.version.clock_micros;
+      result_.last_loss_micros = std::max(result_.last_loss_micros, cell.version.clock_micros);
       return absl::OkStatus();
     }
     const std::optional<HistoryEntry> entry = read_history_entry(record.record);

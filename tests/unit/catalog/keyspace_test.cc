@@ -152,6 +152,24 @@ TEST_F(KeyspaceTest, TypeInUseCannotBeDropped) {
   EXPECT_THAT(run_change(3, &Catalog::create_table, table, Conditional::kNo), HasCode(StatusCode::kInvalidArgument));
 }
 
+// K1326.
+TEST_F(KeyspaceTest, FirstHistoryChangeRecordsTheInitialRetention) {
+  ASSERT_THAT(drop_keyspace(3), Yields(true));
+  KeyspaceDescriptor keyspace;
+  keyspace.set_name("shop");
+  keyspace.mutable_options()->set_history_retention_seconds(600);
+  ASSERT_THAT(run_change(3, &Catalog::create_keyspace, keyspace, Conditional::kNo), Yields(true));
+  const auto raise_retention = [](KeyspaceOptions& options) {
+    options.set_history_retention_seconds(1200);
+    return absl::OkStatus();
+  };
+  ASSERT_THAT(run_change(3, &Catalog::alter_keyspace, "shop", 0, raise_retention), Yields(true));
+  const KeyspaceOptions options = read_keyspace().options();
+  ASSERT_EQ(options.history_changes_size(), 2);
+  EXPECT_EQ(options.history_changes(0).change_count(), 0);
+  EXPECT_EQ(options.history_changes(0).retention_seconds(), 600);
+}
+
 // K1002. The last step of the table's drop stores its types in the history.
 TEST_F(KeyspaceTest, TypeDropFinishesAnAbandonedTableDropInAKeyspaceWithHistory) {
   get_cluster().set_clock([this] { return (100s + get_cluster().get_time().time_since_epoch()) / 1us; });

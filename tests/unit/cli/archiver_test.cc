@@ -66,6 +66,8 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
   // A node of release 0.6 records no change.
   void change_retention(uint32_t seconds, bool is_recorded = true) {
     catalog::KeyspaceOptions& options = *schema.mutable_keyspaces(0)->mutable_options();
+    if (is_recorded && options.history_change_count() == 0)
+      options.add_history_changes()->set_retention_seconds(options.history_retention_seconds());
     options.set_history_retention_seconds(seconds);
     options.set_history_change_count(options.history_change_count() + 1);
     if (!is_recorded) return;
@@ -73,6 +75,12 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     change.set_change_count(options.history_change_count());
     change.set_clock_micros(now_micros);
     change.set_retention_seconds(seconds);
+  }
+
+  // Makes the keyspace's first series need a base copy.
+  void restart_history() {
+    change_retention(0);
+    change_retention(600);
   }
 
   void drop_keyspace() {
@@ -376,6 +384,93 @@ TEST_F(ArchiverTest, AcceptedLossIsAGap) {
   EXPECT_EQ(run_rounds(3).pending_keyspace_count, 0);
 }
 
+// K1320.
+TEST_F(ArchiverTest, DropDuringARoundDoesNotHideExpiredHistory) {
+  run_rounds(1);
+  cluster_.change_retention(60);
+  const ClockMicros lost_micros = write_row("a");
+  const ClockMicros drop_micros = (cluster_.now_micros += 100 * kSecond) + 10 * kSecond;
+  cluster_.before_read = [&](const backup::ArchiveReadRequest& /*request*/) {
+    if (cluster_.now_micros > drop_micros && !cluster_.schema.keyspaces().empty()) cluster_.drop_keyspace();
+    return absl::OkStatus();
+  };
+  EXPECT_THAT(run_rounds(2).gaps, ElementsAre(HasSubstr("history_retention_seconds was changed")));
+  EXPECT_THAT(get_refusal(lost_micros), HasSubstr("is outside the archive"));
+}
+
+// K1321.
+TEST_F(ArchiverTest, TimeBeforeTheOldestRememberedEpochIsAmbiguous) {
+  constexpr int64_t kStepMicros = -8'000'000;
+  const ClockMicros first_micros = write_row("a");
+  cluster_.now_micros += 50 * kSecond;
+  cluster_.change_wall_offset(kStepMicros);
+  cluster_.now_micros += 50 * kSecond;
+  cluster_.change_wall_offset(kStepMicros);
+  cluster_.record.mutable_timestamp_schedule()->mutable_epochs()->DeleteSubrange(0, 2);
+  const ClockMicros last_micros = write_row("b") - kStepMicros;
+  write_row("c");
+  run_rounds(1);
+  EXPECT_THAT(get_refusal(first_micros), HasSubstr("is ambiguous"));
+  EXPECT_THAT(get_refusal(first_micros + 20 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(restore_keys(first_micros, /*is_cluster_time=*/true).value(), Keys({"a"}));
+  EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b"}));
+}
+
+// K1323. The parameter is whether a round precedes the creation of the dropped keyspace.
+class ExpiredDropTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ExpiredDropTest, IsAGapOnlyAfterAnEarlierRound) {
+  const backup::Schema schema = std::exchange(cluster_.schema, {});
+  if (GetParam()) run_rounds(1);
+  cluster_.schema = schema;
+  cluster_.now_micros += 700 * kSecond;
+  catalog::KeyspaceDescriptor other = schema.keyspaces(0);
+  other.set_name("other");
+  other.set_keyspace_id(kKeyspaceId + 1);
+  other.mutable_statement_times()->set_creation_micros(cluster_.now_micros);
+  cluster_.drop_keyspace();
+  *cluster_.schema.add_keyspaces() = other;
+  EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
+  EXPECT_EQ(run_rounds(1).gaps.size(), GetParam() ? 1 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(EarlierRound, ExpiredDropTest, testing::Bool());
+
+// K1325.
+TEST_F(ArchiverTest, AcceptedLossBeforeTheFirstRoundIsAGap) {
+  const ClockMicros time_micros = write_row("a");
+  cluster_.accept_loss();
+  EXPECT_THAT(run_rounds(1).gaps, ElementsAre(HasSubstr("--accept-loss")));
+  EXPECT_EQ(run_rounds(3).pending_keyspace_count, 0);
+  EXPECT_THAT(get_refusal(time_micros), HasSubstr("is outside the archive"));
+}
+
+TEST_F(ArchiverTest, AcceptedLossBeforeTheCreationIsNoGap) {
+  cluster_.accept_loss();
+  cluster_.now_micros += 100 * kSecond;
+  cluster_.schema.mutable_keyspaces(0)->mutable_statement_times()->set_creation_micros(cluster_.now_micros);
+  EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
+}
+
+// K1326. The parameter is whether the keyspace is dropped.
+class EarlyRetentionChangeTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(EarlyRetentionChangeTest, SeriesStartsAtTheCreation) {
+  const backup::Schema schema = std::exchange(cluster_.schema, {});
+  run_rounds(1);
+  cluster_.schema = schema;
+  cluster_.schema.mutable_keyspaces(0)->mutable_statement_times()->set_creation_micros(cluster_.now_micros);
+  const ClockMicros time_micros = write_row("a");
+  cluster_.change_retention(1200);
+  GetParam() ? cluster_.drop_keyspace() : cluster_.truncate_table(0);
+  for (int index = 0; index < 2; ++index) EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
+  const absl::StatusOr<Keys> keys = restore_keys(time_micros);
+  ASSERT_TRUE(keys.ok()) << keys.status();
+  EXPECT_EQ(*keys, Keys({"a"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Dropped, EarlyRetentionChangeTest, testing::Bool());
+
 // F33.
 TEST_F(ArchiverTest, BlocksHaveTheTimeOfTheRestore) {
   const ClockMicros time_micros = write_row("a") + 5;
@@ -424,7 +519,7 @@ TEST_F(ArchiverTest, SlowBaseCopyBesideWritesAndPurgesIsExact) {
 }
 
 TEST_F(ArchiverTest, BackdatedCellStaysBelowPurgedTombstone) {
-  cluster_.change_retention(600);
+  cluster_.restart_history();
   run_rounds(1);
   restart_archiver();
   const ClockMicros delete_micros = write_row("deleted", /*is_delete=*/true);
@@ -448,7 +543,7 @@ TEST_F(ArchiverTest, BaseCopyIsRepeatedIfBackfillModeEndsDuringIt) {
   catalog::TableDescriptor& table = *cluster_.schema.mutable_tables(0);
   table.set_store_format(kBackfillStoreFormat);
   table.mutable_options()->set_keeps_tombstones(true);
-  cluster_.change_retention(600);
+  cluster_.restart_history();
   run_rounds(1);
   table.mutable_options()->set_keeps_tombstones(false);
   EXPECT_EQ(run_rounds(2).pending_keyspace_count, 1);
@@ -469,7 +564,7 @@ TEST_F(ArchiverTest, UnfinishedDropEndsTheTable) {
 
 // K787.
 TEST_F(ArchiverTest, DropJustAfterTheStartOfASeriesEndsTheTable) {
-  cluster_.change_retention(600);
+  cluster_.restart_history();
   cluster_.after_enforcement = [&] {
     cluster_.schema.mutable_tables(0)->set_state(catalog::OBJECT_STATE_DROPPING);
     cluster_.schema.mutable_tables(0)->mutable_next_generation_start()->set_clock_micros(cluster_.now_micros);

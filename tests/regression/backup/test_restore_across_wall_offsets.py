@@ -1,0 +1,47 @@
+"""K1324: the source's cluster time is behind its corrected wall clocks, and the target's is not."""
+
+import itertools
+import json
+import os
+import time
+from datetime import datetime
+from pathlib import Path
+from unittest import mock
+
+from support.cluster import REPLICATION, LocalCluster, open_cluster
+from support.rows import read_rows
+from support.waiting import wait_until
+from support.wall_clock import WallClock
+
+STEP_SECONDS = 3000
+TTL_SECONDS = 2000
+TOLERANCE_SECONDS = 300
+
+
+def test_restored_values_keep_their_ttls(cluster: LocalCluster, tmp_path: Path) -> None:
+    wall_clock = WallClock(tmp_path)
+    wall_clock.set_offset(-STEP_SECONDS)
+    with open_cluster(tmp_path / "source") as source:
+        with mock.patch.dict(os.environ, wall_clock.make_environment()):
+            source.start(loop_count=1, memory_mib=256)
+        wall_clock.set_offset(0)
+        directories = (tmp_path / f"probe-{index}" for index in itertools.count())
+
+        def has_corrected_epoch() -> bool:
+            report = json.loads(source.run_admin("backup", "--dir", next(directories), "--json").stdout)
+            return time.time() - datetime.fromisoformat(report["start_time"]).timestamp() < TOLERANCE_SECONDS
+
+        wait_until(has_corrected_epoch, "an epoch follows the wall clocks", 90, ignored_errors=(RuntimeError,))
+        session = source.connect_node(0)
+        session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
+        session.execute(
+            "CREATE TABLE shop.carts (k int, c int, s int static, v int, m map<int, int>, PRIMARY KEY (k, c))"
+        )
+        session.execute(f"INSERT INTO shop.carts (k, c, v, m) VALUES (1, 2, 3, {{4: 5}}) USING TTL {TTL_SECONDS}")
+        session.execute("UPDATE shop.carts SET s = 6 WHERE k = 1")
+        source.run_admin("backup", "--dir", tmp_path / "backup", "--keyspace", "shop")
+    cluster.run_admin("restore", "--dir", tmp_path / "backup")
+    session = cluster.connect_node(0)
+    assert read_rows(session, "SELECT c, v, m[4], s, ttl(s) FROM shop.carts") == [(2, 3, 5, 6, None)]
+    [(ttl_seconds,)] = read_rows(session, "SELECT ttl(v) FROM shop.carts")
+    assert abs(ttl_seconds - TTL_SECONDS) < TOLERANCE_SECONDS
