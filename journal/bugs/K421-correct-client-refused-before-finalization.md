@@ -1,17 +1,24 @@
-# K421: Before finalization, a correct client is refused after faults of the time servers
+# K421: A correct client gets `Invalid` after faults of the time servers
 
-- **State:** open, not reached
-- **Found by:** the simulation (`cql` on `8e2ec1b`)
-- **Test:** none yet; `simulate --scenario cql --with format4,retries,pipelining,lists,faults --without conditions,list_edits,truncate,drop,roles,alter --first-seed 4`
-- **Known issue:** Until an upgrade from release 0.5 is finalized, a time server with a wrong wall clock can, after other faults, get a correct client's writes refused as over 10 ms ahead. They have no effect. Correct that clock, or finalize the upgrade.
+- **State:** partly fixed
+- **Found by:** the simulation
+- **Test:** `RequestStartTest.TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient`, and `simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2067`
 
 ## Symptom
 
-In format 4, long after all faults had ended, a client with a correct clock got `Invalid`: its timestamp was 28 ms ahead. One time server's wall clock may
-still have been wrong. No data was wrong.
+After a restart of all time servers, a node with a wrong wall clock refused a correct timestamp as 1.4 s ahead, with `Invalid` instead of `Unavailable`. No data was wrong.
+
+In format 4, a correct timestamp was also refused as 28 ms ahead. That was not traced; release 0.7 does not serve in that format.
 
 ## Cause
 
-A guess from the code, not traced: the measured wall offset is a median of each server's own clock minus its wall clock. While the servers' clocks differ and
-one wall clock is wrong, that median is not the offset of the cluster time. Format 4 refuses a lead above 10 ms, because release 0.5 would calibrate it.
-Format 5 holds such a write.
+The cluster time had restarted behind the wall clocks, and the next epoch was not yet agreed. Only the node's own wall clock could show that the client was right.
+
+## Fix
+
+A timestamp that agrees with the measured wall offset of the time servers gets `Unavailable`. The first attempt used the median that is nearest to zero,
+which is zero between a wrong and a correct server; so both middle values count. A node that polls only relays has no such measurement.
+
+## Cost
+
+One more read of a sequence lock per request.

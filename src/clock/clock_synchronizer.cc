@@ -170,6 +170,7 @@ class Synchronizer final : public ClockSynchronizer {
   void add_direct_reply(NodeId server_id, const ClockReply& reply, MonotonicTime now) {
     samples_.at(server_id).add_reply(reply, now);
     translation_tracker_.add_direct_reply(server_id, reply, now);
+    environment_.clock.publish_wall_offsets(translation_tracker_.measure_median_wall_offsets());
     if (const auto region = find_region(server_id)) link_tracker_.add_reply(server_id, *region, reply, now);
     server_monitor_.record_reply(server_id, /*has_lease=*/get_lease_end(reply) > now);
   }

@@ -52,8 +52,9 @@ DatedTimestamp ClockReference::date_timestamp(int64_t timestamp_micros, Monotoni
   const RequestStart start{.time = time - age, .arrival_time = arrival_time};
   if (is_undecided) return {TimestampVerdict::kUndecided, start};
   const microseconds previous_offset(schedule.epochs[std::max(schedule.epoch_count, 2U) - 2].wall_offset_micros);
-  if (is_in_window(timestamp, node_wall_time, node_wall_time) || is_in_window(timestamp, now, now) ||
-      is_in_window(timestamp + previous_offset, now, now)) {
+  const auto matches_offset = [&](Duration offset) { return is_in_window(timestamp + offset, now, now); };
+  if (is_in_window(timestamp, node_wall_time, node_wall_time) || matches_offset({}) ||
+      matches_offset(previous_offset) || std::ranges::any_of(measured_wall_offsets, matches_offset)) {
     return {TimestampVerdict::kWallClockStep, start};
   }
   return {age > Duration::zero() ? TimestampVerdict::kTooOld : TimestampVerdict::kTooNew, start};

@@ -28,10 +28,10 @@ struct RequestStart {
   MonotonicTime arrival_time = time;
   // The version that the request's timestamp has on every node, in half microseconds. Zero without a timestamp.
   uint64_t version_half_micros = 0;
-  bool has_agreed_version = false;   // That version is from a timestamp epoch, and not from this node's measurement.
-  const void* connection = nullptr;  // Only compared.
-  bool follows_timely_tie = false;   // A timely request of its connection has had the same timestamp.
-  bool is_retry = false;             // Its connection has had a timestamp that is over kMaxTimelyAge higher.
+  bool has_agreed_version = false;  // That version is from a timestamp epoch, and not from this node's measurement.
+  uint64_t connection_id = 0;       // Never reused within a process. Zero for the node's own writes.
+  bool follows_timely_tie = false;  // A timely request of its connection has had the same timestamp.
+  bool is_retry = false;            // Its connection has had a timestamp that is over kMaxTimelyAge higher.
 };
 
 enum class TimestampVerdict : uint8_t {
@@ -39,7 +39,8 @@ enum class TimestampVerdict : uint8_t {
   kUndecided,  // The node has no current bounds, or the timestamp's epoch is only proposed.
   kTooOld,
   kTooNew,
-  kWallClockStep,  // It agrees with this node's wall clock, the cluster time or the previous epoch.
+  kWallClockStep,  // It agrees with this node's or the time servers' wall clock, the cluster time or the previous
+                   // epoch.
 };
 
 struct DatedTimestamp {
@@ -58,6 +59,8 @@ struct ClockReference {
   // kMaxSynchronizationError while a node of release 0.5 may calibrate a clock that is further ahead.
   Duration max_timestamp_lead = kMaxTimestampLead;
   Duration node_wall_time{};
+  // The lower and upper median of the time servers' wall offsets. The next epoch may adopt either.
+  std::array<Duration, 2> measured_wall_offsets{};
   // Nonzero only while VersionClock::read_clock withholds its reading because that exceeds the durable limit.
   ClockMicros withheld_reading_micros = 0;
   ClockMicros reading_limit_micros = 0;

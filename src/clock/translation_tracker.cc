@@ -58,17 +58,28 @@ Duration TranslationTracker::measure_wall_offset(Duration current) const {
   return std::chrono::abs(wall_offset) <= kWallOffsetTolerance ? 0ns : wall_offset;
 }
 
-TimestampTranslation TranslationTracker::compute_medians(const TimestampTranslation& preferred) const {
+std::array<Duration, 2> TranslationTracker::measure_median_wall_offsets() const {
+  const std::vector<Duration> wall_offsets = list_wall_offsets();
+  if (wall_offsets.empty()) return {};
+  return {select_median(wall_offsets, Duration::min()), select_median(wall_offsets, Duration::max())};
+}
+
+std::vector<Duration> TranslationTracker::list_wall_offsets() const {
   std::vector<Duration> wall_offsets;
-  std::vector<Duration> leads;
   for (const auto& [server_id, server] : servers_) {
     // The cluster time may have jumped since an older reply.
     if (server.wall_offset && last_reply_time_ - server.wall_offset_time < kClockLease)
       wall_offsets.push_back(*server.wall_offset);
+  }
+  return wall_offsets;
+}
+
+TimestampTranslation TranslationTracker::compute_medians(const TimestampTranslation& preferred) const {
+  std::vector<Duration> leads;
+  for (const auto& [server_id, server] : servers_) {
     if (server.proposed_lead) leads.push_back(*server.proposed_lead);
   }
-  return {select_median(std::move(wall_offsets), preferred.wall_offset),
-          select_median(std::move(leads), preferred.lead)};
+  return {select_median(list_wall_offsets(), preferred.wall_offset), select_median(std::move(leads), preferred.lead)};
 }
 
 void TranslationTracker::complete_reply(ClockReply& reply) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 
@@ -33,6 +34,8 @@ class TranslationTracker {
 
   // Returns the wall offset that should follow `current`, which stays unless the time servers' answers contradict it.
   [[nodiscard]] Duration measure_wall_offset(Duration current) const;
+  // The lower and the upper median, which differ for an even count of servers. Zero without a reply.
+  [[nodiscard]] std::array<Duration, 2> measure_median_wall_offsets() const;
 
   // Adds this time server's proposal to `reply`, or the translation if the request is for relayed bounds.
   void complete_reply(ClockReply& reply) const;
@@ -45,6 +48,7 @@ class TranslationTracker {
     std::optional<Duration> proposed_lead;
   };
 
+  [[nodiscard]] std::vector<Duration> list_wall_offsets() const;
   // Of an even number of values, each median is the one between the middle two that is nearest to `preferred`.
   [[nodiscard]] TimestampTranslation compute_medians(const TimestampTranslation& preferred) const;
   [[nodiscard]] Duration propose_lead() const;

@@ -106,6 +106,7 @@ ClockReference VersionClock::read_reference() const {
   const MonotonicTime now = get_hardware_time();
   ClockReference reference{.time = now, .schedule = schedule_.load_value()};
   if (bounds.latest == 0) return reference;
+  reference.measured_wall_offsets = measured_wall_offsets_.load_value();
   reference.earliest = std::chrono::microseconds(bounds.get_earliest(now));
   reference.latest = std::chrono::microseconds(bounds.get_latest(now));
   reference.are_bounds_current = now < bounds.expiry_time && !is_contradicted();

@@ -90,6 +90,7 @@ class VersionClock {
   // For the synchronizer only. A schedule must precede the bounds whose replies carried it.
   void publish_schedule(const TimestampSchedule& schedule) { schedule_.store_value(schedule); }
   void publish_bounds(const ClockBounds& bounds);
+  void publish_wall_offsets(const std::array<Duration, 2>& offsets) { measured_wall_offsets_.store_value(offsets); }
   // For the synchronizer only: another node's clock read `time_micros` after the hardware time `poll_time`.
   void record_poll(MonotonicTime poll_time, ClockMicros time_micros);
   // Whether a later poll shows that the cluster time was at most `max_micros` at the hardware time `time`.
@@ -113,6 +114,7 @@ class VersionClock {
   const std::function<MonotonicTime()> read_hardware_time_;
   SequenceLocked<ClockBounds> bounds_;
   SequenceLocked<TimestampSchedule> schedule_;
+  SequenceLocked<std::array<Duration, 2>> measured_wall_offsets_;
   // read_clock adds the offset to the slowed hardware clock, and returns nullopt below the floor.
   std::atomic<int64_t> reading_offset_ = 0;
   std::atomic<ClockMicros> reading_floor_ = UINT64_MAX;

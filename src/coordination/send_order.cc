@@ -22,7 +22,7 @@ void SendOrderTracker::record_write(const clock::AssignedVersion& assigned) {
   writes.resize(max_count);
   const uint32_t sequence_number = get_sequence_number(assigned.version);
   writes[sequence_number & (max_count - 1)] = {sequence_number, assigned.start.version_half_micros != 0,
-                                               assigned.start.connection};
+                                               assigned.start.connection_id};
 }
 
 bool SendOrderTracker::is_sent_later(const Version& version, const clock::AssignedVersion& assigned) const {
@@ -31,7 +31,7 @@ bool SendOrderTracker::is_sent_later(const Version& version, const clock::Assign
     return false;
   }
   const Write* write = find_write(writes_, version);
-  return write != nullptr && (!write->has_timestamp || write->connection == assigned.start.connection);
+  return write != nullptr && (!write->has_timestamp || write->connection_id == assigned.start.connection_id);
 }
 
 bool SendOrderTracker::has_same_connection(const Version& version, const clock::AssignedVersion& assigned) const {
@@ -41,7 +41,7 @@ bool SendOrderTracker::has_same_connection(const Version& version, const clock::
   if (get_sequence_number(version) == get_sequence_number(assigned.version)) return true;
   const Write* write = find_write(writes_, version);
   if (write == nullptr) write = find_write(timely_writes_, version);
-  return write != nullptr && write->connection == assigned.start.connection;
+  return write != nullptr && write->connection_id == assigned.start.connection_id;
 }
 
 const SendOrderTracker::Write* SendOrderTracker::find_write(const std::vector<Write>& writes, const Version& version) {

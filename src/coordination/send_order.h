@@ -27,7 +27,7 @@ class SendOrderTracker {
   struct Write {
     uint32_t sequence_number = 0;
     bool has_timestamp = false;
-    const void* connection = nullptr;
+    uint64_t connection_id = 0;
   };
 
   // Returns null if `writes` lacks the sequence number of `version`.

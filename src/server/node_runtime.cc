@@ -66,6 +66,9 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   TIDEMARK_RETURN_IF_ERROR(run_interruptible_step([&] { return node->open_data_directory(plan); }));
   // Only a check: until the node is ready, clients get a refused connection and use another node.
   TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.cql_address)).status());
+  // The loops would log before start_admin_server fails.
+  if (!waiting_endpoint.is_listening())
+    TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.admin_address)).status());
   TIDEMARK_RETURN_IF_ERROR(node->open_network(record));
   TIDEMARK_RETURN_IF_ERROR(node->create_loop_services(record));
   TIDEMARK_RETURN_IF_ERROR(node->create_cluster_services(record));

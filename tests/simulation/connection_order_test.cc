@@ -83,6 +83,17 @@ TEST_F(ConnectionOrderTest, EvictedDeleteRefusesOnlyWritesOfItsPartition) {
   EXPECT_FALSE(try_write(*receive_request(timestamp_micros), 0));
 }
 
+// K1275.
+TEST_F(ConnectionOrderTest, RetainedWriteKeepsOnePositionForItsEvictedPartitions) {
+  const int64_t timestamp_micros = read_timestamp();
+  const StampPointer deletion = receive_request(timestamp_micros);
+  for (uint64_t hash = 0; hash < 3000; ++hash) ASSERT_TRUE(try_write(*deletion, hash, /*is_delete=*/true));
+  ASSERT_TRUE(try_write(*receive_request(timestamp_micros), 3000));
+  deletion->retain_write();
+  EXPECT_FALSE(try_write(*receive_request(timestamp_micros), 0));
+  EXPECT_FALSE(try_write(*receive_request(timestamp_micros), 3001));
+}
+
 // F9.
 TEST_F(ConnectionOrderTest, OnlyUnstampedRequestHasUncertainArrival) {
   const clock::AssignedVersion assigned = receive_request(std::nullopt, 200ms)->get_version().value();

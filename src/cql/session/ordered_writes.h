@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "model/version.h"
 
@@ -45,6 +46,15 @@ class OrderedWrites {
       if (writes_.size() >= 2 * min_count) evict_writes(writes_.size() - min_count, max_partition_count);
       writes_.push_back({hash, position});
     }
+  }
+
+  // Keeps the last `max_count` pairs, and frees the memory of all others, which then count as writes of every
+  // partition.
+  void shrink_writes(size_t max_count) {
+    if (writes_.size() > max_count) evict_writes(writes_.size() - max_count, 0);
+    writes_.shrink_to_fit();
+    for (const auto& [hash, position] : std::exchange(evicted_positions_, {}))
+      raise_position(max_evicted_position_, position);
   }
 
  private:

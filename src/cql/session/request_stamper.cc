@@ -1,5 +1,7 @@
 #include "cql/session/request_stamper.h"
 
+#include <atomic>
+
 #include "cql/error.h"
 #include "cql/query/outcome_error.h"
 
@@ -13,6 +15,7 @@ constexpr size_t kMinTiedWriteCount = 256;
 constexpr size_t kMinMixedWriteCount = 32;
 // The further partitions that a TimestampGroup distinguishes. The sets of mixed writes never end, and distinguish none.
 constexpr size_t kMaxTiedPartitionCount = 16384;
+constexpr size_t kMaxRetainedWriteCount = 16;
 
 absl::Status make_timestamp_error(TimestampVerdict verdict, int64_t timestamp_micros, Duration age, bool is_write) {
   const std::string difference = fmt::format(
@@ -26,9 +29,8 @@ absl::Status make_timestamp_error(TimestampVerdict verdict, int64_t timestamp_mi
   }
   constexpr std::string_view kRemedies = "Run NTP on the client, or turn off the driver's timestamps";
   if (verdict == TimestampVerdict::kTooNew) {
-    return make_invalid_error("{}. The limit is {} s, or {} ms until an upgrade from release 0.5 is finalized. {}",
-                              difference, clock::kMaxTimestampLead / std::chrono::seconds(1),
-                              clock::kMaxSynchronizationError / std::chrono::milliseconds(1), kRemedies);
+    return make_invalid_error("{}. The limit is {} s. {}", difference,
+                              clock::kMaxTimestampLead / std::chrono::seconds(1), kRemedies);
   }
   const std::string message = fmt::format(
       "{}. The limit is {} s. It was delayed, so an earlier attempt may have been executed, or the client's clock is "
@@ -97,6 +99,7 @@ bool RequestStamp::try_order_write(const Version& version, std::span<const uint6
 void RequestStamp::retain_write() {
   if (!std::exchange(has_ordered_write_, false)) return;
   ++group_->second.reference_count;
+  group_->second.writes.shrink_writes(kMaxRetainedWriteCount);  // No permit covers a retained group.
   stamper_.retained_groups_.emplace(start_.time, group_);
 }
 
@@ -108,6 +111,11 @@ Duration RequestStamp::get_queue_delay() const {
   const bool has_plausible_age = timestamp_micros_ && get_arrival_age() <= clock::kMaxPlausibleDelay;
   return stamper_.database_.get_hardware_time() - start_.arrival_time +
          (has_plausible_age ? std::max(get_arrival_age() - stamper_.min_age_, Duration::zero()) : Duration::zero());
+}
+
+uint64_t RequestStamper::allocate_connection_id() {
+  static std::atomic<uint64_t> last_id = 0;
+  return ++last_id;
 }
 
 void RequestStamper::add_request(RequestStamp& stamp) {
@@ -164,7 +172,7 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   const bool is_first_attempt = !timestamp_micros || *timestamp_micros >= last_timestamp_micros_;
   // The counter orders equal timestamps. A higher clock reading could overtake the client's next timestamp.
   const ClockMicros min_micros = timestamp_micros ? last_version_micros_ : max_version_micros_ + 1;
-  stamp.start_.connection = this;
+  stamp.start_.connection_id = connection_id_;
   stamp.start_.follows_timely_tie = timestamp_micros && (*timestamp_micros == last_timely_timestamp_micros_ ||
                                                          stamp.group_->second.has_timely_request);
   stamp.start_.is_retry =

@@ -94,6 +94,7 @@ class RequestStamper {
  private:
   friend class RequestStamp;
 
+  static uint64_t allocate_connection_id();
   void add_request(RequestStamp& stamp);
   void date_request(RequestStamp& stamp);
   [[nodiscard]] clock::RequestStart date_arrival(const RequestStamp& stamp,
@@ -105,6 +106,7 @@ class RequestStamper {
 
   coordination::Database& database_;
   const std::function<ClockMicros()> read_wall_clock_;
+  const uint64_t connection_id_ = allocate_connection_id();
   Duration min_age_ = Duration::max();  // Of the requests with a timestamp, at their arrival.
   uint64_t request_count_ = 0;
   size_t stamp_count_ = 0;  // Of those that exist.

@@ -30,6 +30,7 @@ class WaitingEndpoint {
   absl::Status publish_identity(NodeIdentity identity);
 
   [[nodiscard]] StartupInput get_input() const;
+  [[nodiscard]] bool is_listening() const { return http_server_ != nullptr; }
 
   // Returns the running server, or null if the node has not waited. Replace its handler before destroying this object,
   // and destroy the server afterwards.

@@ -107,6 +107,19 @@ def test_late_attempt_does_not_undo_late_write_with_its_timestamp(shared_cluster
     check_promise(run_statement(shared_cluster, 0, make_select(400)), [("last",)], "the row after another attempt")
 
 
+def test_new_connection_does_not_count_as_a_closed_one(shared_cluster: LocalCluster) -> None:
+    """K1274. The node's allocator gives the new connection the address of the closed one."""
+    for key in range(410, 416):
+        timestamp_micros = get_wall_micros(-0.2)
+        with StampedClient(shared_cluster.nodes[0]) as client:
+            for value in ("first", "last"):
+                client.execute_statement(make_insert(key, value), timestamp_micros=timestamp_micros)
+        time.sleep(0.1)
+        with StampedClient(shared_cluster.nodes[0]) as client:
+            get_outcome(client.send_statement(make_insert(key, "first"), timestamp_micros=timestamp_micros))
+        check_promise(run_statement(shared_cluster, 0, make_select(key)), [("last",)], "the row after another attempt")
+
+
 @pytest.mark.parametrize(
     ("key", "first_text", "last_text", "expected_rows"),
     [

@@ -148,10 +148,6 @@ bool is_expected_rejection(const Record& record, const Attempt& attempt, const R
   if (response.message.starts_with("USING TIMESTAMP"))
     return !is_fault_free(call, promises) || !call.request.timestamp_micros;
   if (response.message.find("timestamp") == std::string::npos) return false;
-  // K421: in format 4, faults of the time servers can make a correct clock seem ahead.
-  if (promises.max_clock_lead == Duration{} && !is_fault_free(call, promises) &&
-      response.message.find("ahead of") != std::string::npos)
-    return true;
   // A request that is too old gets a timeout, since none here reaches an age of a minute.
   return call.clock_error > promises.max_clock_lead;
 }

@@ -101,6 +101,15 @@ TEST(RequestStartTest, AdvancedVersionNeverExceedsThatOfTheLaterTimestamp) {
   }
 }
 
+// K421. The cluster time has restarted 2 s behind, and this node's wall clock is wrong too.
+TEST(RequestStartTest, TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient) {
+  ClockReference reference = make_reference(make_measured_schedule({}));
+  ASSERT_EQ(get_verdict(reference, 2s), TimestampVerdict::kTooNew);
+  reference.measured_wall_offsets = {-2s, 30s};
+  EXPECT_EQ(get_verdict(reference, 2s), TimestampVerdict::kWallClockStep);
+  EXPECT_EQ(get_verdict(reference, 4s), TimestampVerdict::kTooNew);
+}
+
 TEST(RequestStartTest, TimestampsThatAStepHasSkippedStayRefused) {
   TimestampSchedule schedule = convert_schedule(propose_translation({.wall_offset = -3s, .lead = 100ms}));
   schedule.proposed_count = 0;
