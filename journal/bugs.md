@@ -45,7 +45,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K38](bugs/K38-resumed-node-fails-requests.md) | A pause of 1.5 s fails requests with the recommended settings | fixed | `tests/regression/convergence/test_slow_nodes_and_links.py::test_pause_of_one_node_fails_no_request_with_recommended_settings` |
 | [K39](bugs/K39-backup-across-rolling-restart.md) | A backup fails, and cannot resume, across a rolling restart | open, not reached | `tests/regression/backup/test_backup_snapshot.py::test_backup_resumes_after_rolling_restart` |
 | [K40](bugs/K40-costly-decimals.md) | Statements on decimals block an event loop or their tenant | fixed | `tests/regression/tenant_isolation/test_tenant_blocking.py::test_condition_on_large_decimals_does_not_occupy_an_event_loop`, `tests/regression/tenant_isolation/test_tenant_blocking.py::test_element_selection_encodes_its_key_once`, `tests/regression/tenant_isolation/test_tenant_blocking.py::test_large_decimal_exponent_does_not_block_its_tenant` |
-| [K41](bugs/K41-partial-batch.md) | A logged batch stays half visible while one replica is down | fixed | `tests/regression/batches/test_late_batch_intents.py::test_batch_is_atomic_without_origin_of_late_intent` |
+| [K41](bugs/K41-partial-batch.md) | A logged batch stays half visible while one replica is down | fixed | `LateIntentTest` in `tests/simulation/absent_replica_test.cc` |
 | [K42](bugs/K42-failed-removal.md) | A timed-out TRUNCATE or DROP erases later writes | fixed | `tests/regression/membership/test_interrupted_removals.py::test_failed_removal_keeps_later_rows` |
 | [K43](bugs/K43-delayed-restore.md) | Requests of a killed or suspended restore undo later writes and revocations | fixed | `tests/regression/backup/test_repeated_restore.py::test_requests_of_killed_restore_keep_later_writes`, `tests/regression/backup/test_repeated_restore.py::test_suspended_restore_keeps_later_writes_and_revocations` |
 | [K44](bugs/K44-unguarded-batch.md) | A refused logged batch is resent without guards | fixed | `tests/regression/tables/test_stale_schema.py::test_logged_batch_uses_returned_change` |
@@ -245,7 +245,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K238](bugs/K238-listing-with-stale-role.md) | A node that has missed a GRANT denies an existing table at QUORUM | fixed | `tests/regression/tenant_isolation/test_listing_with_stale_role.py` |
 | [K239](bugs/K239-prepared-write-omits-added-field.md) | After `ALTER TYPE ... ADD`, prepared writes of running clients silently omit the new field | fixed | `tests/regression/prepared_statements/test_prepared_user_type.py` |
 | [K240](bugs/K240-table-created-during-import.md) | An import ends without comparing a table that was created during the copy | fixed | `tests/regression/imports/test_table_created_during_import.py` |
-| [K241](bugs/K241-batch-recovery-congestion.md) | On a narrow WAN, the recovery of logged batches still stops writes indefinitely | fixed | `tests/regression/batches/test_batch_recovery_congestion.py` |
+| [K241](bugs/K241-batch-recovery-congestion.md) | On a narrow WAN, the recovery of logged batches still stops writes indefinitely | fixed | `tests/regression/batches/test_batch_recovery_congestion.py`, `tests/simulation/paced_recovery_test.cc` |
 | [K242](bugs/K242-full-disk-keeps-old-placement.md) | After a node addition, reads through a node with a full disk fail | fixed | `tests/regression/membership/test_full_disk_routing.py::test_node_with_full_disk_reads_from_added_nodes` |
 | [K243](bugs/K243-loss-acceptance-stays-in-force.md) | `repair --accept-loss` accepts a loss that is found after it has ended | fixed | `tests/regression/damage/test_loss_acceptance.py::test_acceptance_ends_with_its_command` |
 | [K244](bugs/K244-readable-block-is-discarded.md) | A block that becomes readable again is discarded | fixed | `tests/regression/damage/test_loss_acceptance.py::test_block_that_becomes_readable_again_loses_no_row` |
@@ -400,7 +400,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K411](bugs/K411-fenced-conditional-write-overtaken.md) | A conditional write that is planned again is overtaken by the next one of its connection | fixed | `PendingWritesTest.SuccessorOfAFencedWriteIsReturnedInsteadOfSentAgain` in `tests/unit/serial/pending_writes_test.cc`; `simulate --scenario cql` |
 | [K412](bugs/K412-refuted-write-evaluated-again.md) | A refuted conditional write is evaluated again after the next one of its connection | fixed | `PendingWritesTest.RetiredWriteIsSentAgainOnlyWithoutASuccessor` and `PendingWritesTest.RetiredWriteReturnsTheRefutationOfItsVerdict` in `tests/unit/serial/pending_writes_test.cc` |
 | [K420](bugs/K420-superseded-write-after-clock-stop.md) | After a stop of its node's hardware clock, a late write is acknowledged and dropped | fixed | `LateWriteTest.StopOfHardwareClockMakesNoEarlierWriteASuccessor` in `tests/simulation/late_write_test.cc` |
-| [K421](bugs/K421-correct-client-refused-before-finalization.md) | Before finalization, a correct client is refused after faults of the time servers | open, not reached | none yet; `simulate --scenario cql --with format4,retries,pipelining,lists,faults --without conditions,list_edits,truncate,drop,roles,alter --first-seed 4` |
+| [K421](bugs/K421-correct-client-refused-before-finalization.md) | A correct client gets `Invalid` after faults of the time servers | partly fixed | `RequestStartTest.TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient`, and `simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2067` |
 | [K430](bugs/K430-future-generation-start.md) | After the cluster time is set back, a truncated table discards every write | fixed | `RemovalTimeTest.RemovalResetsAGenerationStartAfterTheClockWasSetBack` in `tests/unit/catalog/delayed_change_test.cc`, and `QueryEngineTest.RefusesWriteBeforeGenerationThatStartsInTheFuture` in `tests/unit/cql/query_engine_test.cc` |
 | [K431](bugs/K431-truncate-erases-unguarded-part.md) | A stalled TRUNCATE erases a batch part that is written after its search | fixed | `FencedPartTest.EntersTheGenerationOfATruncationThatHasYetToFence` in `tests/unit/batch/batch_writer_test.cc` |
 | [K432](bugs/K432-select-omits-listed-column.md) | `SELECT *` omits a column that `system_schema` has shown on the same node | fixed | `CacheTest.LoadUsesWhatAListingOfItsNodeHasShown` in `tests/unit/catalog/cache_test.cc` |
@@ -505,7 +505,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F6](bugs/F6-update-by-index-shifts-after-backdated-write.md) | One update by index overwrites two elements after a write USING TIMESTAMP | partly fixed | `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend`, `BackdatedDeletionTest` |
 | [F7](bugs/F7-delayed-attempt-gets-later-default-ttl.md) | An acknowledged row expires, because a delayed attempt gets a later default TTL | fixed | `DelayedStatementTest.RepeatedWriteDoesNotGetLaterDefaultTtl` |
 | [F8](bugs/F8-conditional-write-undoes-list-removal.md) | A delayed conditional write undoes a later removal from a list | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterRemoval`, `ConditionalAssignmentDoesNotUndoLaterDeletionByIndex` |
-| [F9](bugs/F9-paused-node-dates-unstamped-write-late.md) | A write without a timestamp is dated by a later request's arrival | partly fixed | `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.UncertainArrivalMakesOnlyUnstampedRequestLate` |
+| [F9](bugs/F9-paused-node-dates-unstamped-write-late.md) | A write without a timestamp is dated by a later request's arrival | partly fixed | `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.OnlyUnstampedRequestHasUncertainArrival` |
 | [F10](bugs/F10-evicted-replica-votes-again.md) | An evicted replica votes again, and returns deleted rows | fixed | `EvictionCoversUnannouncedMove` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
 | [F11](bugs/F11-evicted-replica-deletes-last-intact-copy.md) | A returning evicted replica deletes the last intact copy of rows | fixed | `DamagedPeersTest` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
 | [F12](bugs/F12-schema-listing-omits-tables.md) | `system_schema` omits tables without an error | fixed | `CatalogReaderTest.PagesListEveryTableInAnyOrderOfTheCatalogsReplies` |
@@ -599,3 +599,23 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1271](bugs/K1271-attempt-takes-rank-of-other-partition.md) | A late attempt takes the rank of another partition's write, and undoes a tied write | fixed | `tests/regression/write_order/test_connection_order.py::test_attempt_with_rank_of_other_partition_does_not_undo_tied_write` |
 | [K1272](bugs/K1272-tied-delete-refuses-other-partitions.md) | A DELETE among many writes of one timestamp makes those of other partitions fail | fixed up to 16 | `ConnectionOrderTest.EvictedDeleteRefusesOnlyWritesOfItsPartition` |
 | [K1273](bugs/K1273-overlapping-attempt-undoes-tied-write.md) | An overlapping attempt on another connection can undo a write with its timestamp | open | `tests/regression/write_order/test_connection_order.py::test_overlapping_attempt_does_not_undo_write_with_its_timestamp` |
+| [K1241](bugs/K1241-busy-admin-port-logs-further-lines.md) | The error for a busy admin port can follow other log lines | fixed | `tests/integration/test_node_process.py::test_startup_errors_take_one_line` |
+| [K1274](bugs/K1274-new-connection-counts-as-closed-one.md) | An attempt on a new connection undoes an acknowledged write with its timestamp | fixed | `tests/regression/write_order/test_connection_order.py::test_new_connection_does_not_count_as_a_closed_one` |
+| [K1275](bugs/K1275-refused-batches-retain-memory.md) | Timed-out writes of many partitions retain memory | fixed | `ConnectionOrderTest.RetainedWriteKeepsOnePositionForItsEvictedPartitions` |
+| [K1276](bugs/K1276-retry-loses-to-timed-out-delete.md) | The retry of a refused write loses to a timed-out `DELETE` with its timestamp | open | none yet |
+| [K1277](bugs/K1277-late-tied-writes-are-refused.md) | Late writes with equal timestamps are refused more often than necessary | open | none yet |
+| [K1290](bugs/K1290-rebuild-waits-for-damaged-source.md) | A rebuild waits 15 s for its damaged source | fixed | `RebuildTurnsToIntactSource` in `tests/simulation/absent_replica_test.cc` |
+| [K1300](bugs/K1300-version-precedes-sending.md) | A write without a timestamp is dated before its sending | fixed | `tests/regression/write_order/test_uncertain_arrival.py` |
+| [K1301](bugs/K1301-first-unstamped-burst-is-refused.md) | An idle node refuses a connection's first pipelined write without a timestamp | fixed | None: the length of a sleep cannot be tested without timing. |
+| [K1302](bugs/K1302-closing-redates-unstamped-write.md) | A write without a timestamp is dated by the closing of its connection | fixed | `tests/regression/write_order/test_uncertain_arrival.py` |
+| [K1303](bugs/K1303-conditional-append-undoes-conditional-removal.md) | A delayed conditional append undoes a later conditional removal | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterConditionalRemoval` |
+| [K1304](bugs/K1304-attempt-during-alteration-gets-new-ttl.md) | A delayed attempt of a write that overlapped `ALTER TABLE` gets the new default TTL | fixed | `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts` |
+| [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | open | none yet |
+| [K1320](bugs/K1320-drop-during-round-hides-expired-history.md) | A `DROP KEYSPACE` during a round hides expired history | fixed | `ArchiverTest.DropDuringARoundDoesNotHideExpiredHistory` |
+| [K1321](bugs/K1321-oldest-wall-offset-covers-earlier-times.md) | `restore --at` applies the oldest remembered wall offset to all earlier times | partly fixed | `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous` |
+| [K1322](bugs/K1322-import-cannot-repair-cells-of-previous-release.md) | `import copy` cannot finish a backfill table that release 0.6 began | partly fixed | `tests/upgrade/test_import_releases.py` |
+| [K1323](bugs/K1323-first-archive-reports-gap-of-earlier-drop.md) | The first `archive --once` fails for a keyspace that was dropped before it | fixed | `ExpiredDropTest` |
+| [K1324](bugs/K1324-restore-shifts-ttls-by-wall-offset.md) | A restore shortens TTLs by the difference of two clusters' wall offsets | partly fixed | `tests/regression/backup/test_restore_across_wall_offsets.py` |
+| [K1325](bugs/K1325-accepted-loss-before-first-round.md) | `repair --accept-loss` before a keyspace's first round leaves no gap | partly fixed | `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `ArchiverTest.AcceptedLossBeforeTheCreationIsNoGap` |
+| [K1326](bugs/K1326-retention-change-before-first-round.md) | A raised retention discards the restore points of a keyspace without a round | partly fixed | `EarlyRetentionChangeTest`, `KeyspaceTest.FirstHistoryChangeRecordsTheInitialRetention` |
+| [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | open | none; the window is half a version lead, so a cluster test would depend on timing |

@@ -279,6 +279,10 @@ Another model made these changes. Nobody has reviewed them.
 | 9 | Restored | As proposed | Both formats pass |
 | 10 | Restored | As proposed | Both cases fail as expected |
 
+Three later changes have had no second reader. `test_driver_learns_of_objects_that_precede_the_grant` runs the Python driver with one executor thread: with two, the driver itself
+discarded a table in 9 of 56 runs. `test_delete_beats_insert_with_the_same_timestamp` accepts the refusal of a `DELETE` that a stall has made late (K1122). Three archiver tests
+force a base copy by disabling the history (K1326).
+
 A run of random seeds found one violation that concerns none of these rows and has no diagnosis. In `cql` seed 10017614 on `b2387cfb`,
 a client whose clock is 1.9 s behind writes a cell with a TTL of 1 s after an outage. A read returns it 1.5 s after
 the expiry that its timestamp gives.

@@ -58,7 +58,9 @@ def test_driver_learns_of_objects_that_precede_the_grant(new_cluster: LocalClust
     superuser.execute("CREATE TYPE archive.address (city text)")
     superuser.execute("CREATE TABLE archive.orders (id int PRIMARY KEY)")
     tenant = create_tenant(superuser)
-    metadata = new_cluster.connect_node(0, tenant.credentials, idle_heartbeat_interval=2).cluster.metadata
+    # With two threads, the driver discards a table whose query ends before that of its keyspace.
+    session = new_cluster.connect_node(0, tenant.credentials, idle_heartbeat_interval=2, executor_threads=1)
+    metadata = session.cluster.metadata
     assert "archive" not in metadata.keyspaces
     superuser.execute(f"GRANT SELECT ON {resource} TO {tenant.name}")
 
