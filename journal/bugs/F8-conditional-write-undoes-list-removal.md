@@ -1,6 +1,6 @@
 # F8: A delayed conditional write undoes a later removal from a list
 
-- **State:** fixed
+- **State:** fixed for writes with a timestamp; the rest is [K1306](K1306-unstamped-append-passes-barrier.md)
 - **Found by:** a tester (a model)
 - **Test:** `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterRemoval`, `ConditionalAssignmentDoesNotUndoLaterDeletionByIndex`
 
