@@ -67,6 +67,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [CPU per read](read-cost.md)
 - [A profile-guided build](profile-guided-build.md)
 - [The object cache, and prefetching a request's state](object-cache.md)
+- [The checksum left the vector registers in use](vector-state.md)
 - [The runs behind release 0.6's figures](release-0.6-figures.md)
 - [CPU per request at high load](cpu-per-request.md)
 - [Requests per core, and data beyond memory](throughput.md)
