@@ -209,19 +209,23 @@ absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::open_network(
     network->transports_.push_back(
         std::make_unique<LoopTransport>(*network, *loops[index], index, loops.size(), std::move(sockets[index])));
   }
+  TIDEMARK_ASSIGN_OR_RETURN(network->acceptor_loop_, EventLoop::create_loop());
+  network->acceptor_loop_->start_thread("acceptor");
   return network;
 }
 
-PeerNetwork::~PeerNetwork() = default;
+PeerNetwork::~PeerNetwork() {
+  if (acceptor_loop_ != nullptr) acceptor_loop_->stop_thread();
+}
 
 void PeerNetwork::start_accepting() {
-  transports_.back()->get_loop().post_task([this] {
+  acceptor_loop_->post_task([this] {
     if (acceptor_ == nullptr) create_acceptor();
   });
 }
 
 void PeerNetwork::create_acceptor() {
-  EventLoop& loop = transports_.back()->get_loop();
+  EventLoop& loop = *acceptor_loop_;
   acceptor_ = std::make_unique<PeerAcceptor>(
       loop, directory_, std::move(listening_socket_), [this, &loop](AcceptedConnection accepted) {
         LoopTransport& owner = accepted.channel == LinkChannel::kControl

@@ -24,7 +24,8 @@ struct IncomingMessage {
 
 // A node's connections to its peers: one Transport per event loop, and the listener. Loop i connects to the peer's loop
 // i % its loop count, so a message changes threads only if the nodes' loop counts differ. The control loop serves no
-// requests and has the control connections and the acceptor, so that no load delays the clock or an incoming handshake.
+// requests and has the control connections, and the acceptor has its own thread, so that requests, the clock and
+// incoming handshakes do not delay each other.
 // Create the network before the loops start, and destroy it after they have stopped.
 class PeerNetwork {
  public:
@@ -53,6 +54,7 @@ class PeerNetwork {
   const std::function<void(const IncomingMessage&)> handle_message_;
   std::vector<std::unique_ptr<LoopTransport>> transports_;
   FileDescriptor listening_socket_;  // Until start_accepting.
+  std::unique_ptr<EventLoop> acceptor_loop_;
   std::unique_ptr<PeerAcceptor> acceptor_;
 };
 

@@ -75,6 +75,7 @@ class TestNode {
   }
 
   EventLoop& get_first_loop() { return *loops_[0]; }
+  EventLoop& get_control_loop() { return *loops_.back(); }
 
  private:
   void handle_message(const IncomingMessage& message) {
@@ -179,6 +180,16 @@ TEST_P(PeerNetworkTest, CompletesHandshakesWhileRequestLoopIsBlocked) {
     first.send_message({kSecondId, Protocol::kClock}, "control");
     first.send_message({kSecondId, Protocol::kReplication, list_loop_shards(1, 2).front()}, "second loop");
     EXPECT_THAT(second.wait_for_messages(2), ::testing::UnorderedElementsAre("control", "second loop"));
+  });
+}
+
+TEST_P(PeerNetworkTest, AcceptsConnectionsWithoutTheControlLoop) {
+  TestNode first = start_node(kFirstId, 1);
+  TestNode second = start_node(kSecondId, 1);
+  first.set_peer(kSecondId, second);
+  second.get_control_loop().run_task_and_wait([&] {
+    first.send_message({kSecondId, Protocol::kReplication}, "live");
+    EXPECT_THAT(second.wait_for_messages(1), ::testing::ElementsAre("live"));
   });
 }
 
