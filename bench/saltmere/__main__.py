@@ -1,5 +1,6 @@
-"""Runs the scenario of a large tenant platform on a local cluster: an upgrade that is rolled back midway, repeated and
-finalized, onboarding, a power loss, an erased disk and a region that is cut off, all under checked load.
+"""Runs the scenario of a large tenant platform on a local cluster: an upgrade that meets a power loss midway and is
+rolled back, repeated and finalized, onboarding, another power loss, an erased disk and a region that is cut off, all
+under checked load.
 
 It exits with 1 after a wrong answer or a failed step, and with 2 if it only misses a target.
 """
@@ -18,6 +19,8 @@ from bench.saltmere.clients import Endpoint, Load, Operator
 from bench.saltmere.phases import (
     CUT_OFF_REGION,
     ERASED_NODE_INDEX,
+    POWER_LOSS_REGIONS,
+    POWER_LOSSES_BY_RESTART,
     Phase,
     StartTimes,
     add_scenario_arguments,
@@ -53,14 +56,15 @@ def roll_cluster(phase: Phase, cluster: LocalCluster, operator: Operator, argume
 
 
 def begin_phase(phase: Phase, cluster: LocalCluster, operator: Operator, arguments: argparse.Namespace) -> None:
-    power_loss_indexes = list_power_loss_indexes(arguments.nodes)
     if phase in (Phase.HALF_UPGRADE, Phase.ROLLBACK, Phase.UPGRADE):
+        cluster.wait_until_serving()
         roll_cluster(phase, cluster, operator, arguments)
-    elif phase == Phase.POWER_LOSS:  # Unlike a killed process, a machine without power resets no connection.
-        cluster.pause_nodes(*power_loss_indexes)
-    elif phase == Phase.RESTART:
-        cluster.kill_nodes(*power_loss_indexes)
-        cluster.restart_nodes(*power_loss_indexes, binary=arguments.binary, wait=False)
+    elif phase in POWER_LOSS_REGIONS:  # Unlike a killed process, a machine without power resets no connection.
+        cluster.pause_nodes(*list_power_loss_indexes(phase, arguments.nodes))
+    elif phase in POWER_LOSSES_BY_RESTART:  # Each node keeps its release.
+        indexes = list_power_loss_indexes(POWER_LOSSES_BY_RESTART[phase], arguments.nodes)
+        cluster.kill_nodes(*indexes)
+        cluster.restart_nodes(*indexes, wait=False)
     elif phase == Phase.ERASED_DISK:
         cluster.wipe_disk(ERASED_NODE_INDEX)
         cluster.restart_nodes(ERASED_NODE_INDEX, binary=arguments.binary, wait=False)

@@ -6,6 +6,7 @@ timetable instead of through `tidemark upgrade roll`, and the region must be cut
 
 import argparse
 import json
+import math
 import os
 import shutil
 import signal
@@ -20,14 +21,7 @@ from typing import Any
 
 from bench.node_monitor import MonitoredNode, monitor_nodes
 from bench.saltmere.clients import TOOL_DIRECTORY, Endpoint, Load, Operator
-from bench.saltmere.phases import (
-    ERASED_NODE_INDEX,
-    Phase,
-    add_scenario_arguments,
-    list_power_loss_indexes,
-    save_start_times,
-    sleep_until,
-)
+from bench.saltmere.phases import ERASED_NODE_INDEX, Phase, add_scenario_arguments, save_start_times, sleep_until
 from bench.saltmere.timetable import Timetable
 from bench.write_configs import REGIONS, derive_secret
 
@@ -70,27 +64,27 @@ def list_endpoints(arguments: argparse.Namespace) -> list[Endpoint]:
 
 
 def run_node(arguments: argparse.Namespace, endpoints: list[Endpoint], timetable: Timetable) -> None:
-    """Serves until it gets SIGTERM. If the machine really loses power in that phase, run it again before the next."""
+    """Serves until it gets SIGTERM. If the machine really loses power in such a phase, run it again soon afterwards."""
     index, start_times = arguments.index, timetable.start_times
     config_path = arguments.config_directory / f"{endpoints[index].host}.toml"
     process = NodeProcess(arguments, config_path, index + 1)
     node = MonitoredNode(index + 1, endpoints[index].get_admin_url(), process.pid_path)
+    restarts = [restart for restart in timetable.restarts if restart.node_index == index]
+    past_power_losses = [restart for restart in restarts if (restart.power_loss_time or math.inf) <= time.time()]
     with ExitStack() as stack:
         stack.callback(process.stop_process)
         with monitor_nodes([node], arguments.interface, arguments.output_directory):
-            if time.time() < start_times[Phase.POWER_LOSS]:
+            if past_power_losses:
+                restarts = restarts[restarts.index(past_power_losses[-1]) :]
+            else:
                 process.start_process(arguments.old_binary)
-                for restart in timetable.restarts:
-                    if restart.node_index == index:
-                        sleep_until(restart.unix_time)
-                        process.stop_process(signal.SIGTERM)
-                        process.start_process(arguments.old_binary if restart.is_old_release else arguments.binary)
-            if index in list_power_loss_indexes(len(endpoints)):
-                sleep_until(start_times[Phase.POWER_LOSS])
-                process.pause_process()
-                sleep_until(start_times[Phase.RESTART])
-                process.stop_process()
-                process.start_process(arguments.binary)
+            for restart in restarts:
+                if restart.power_loss_time is not None:
+                    sleep_until(restart.power_loss_time)
+                    process.pause_process()
+                sleep_until(restart.unix_time)
+                process.stop_process(signal.SIGTERM if restart.power_loss_time is None else signal.SIGKILL)
+                process.start_process(arguments.old_binary if restart.is_old_release else arguments.binary)
             if index == ERASED_NODE_INDEX:
                 sleep_until(start_times[Phase.ERASED_DISK])
                 process.stop_process()
@@ -112,8 +106,13 @@ def wait_until_listening(addresses: list[tuple[str, int]]) -> None:
 
 
 def run_client(arguments: argparse.Namespace, endpoints: list[Endpoint], timetable: Timetable) -> None:
-    """Client i belongs in the region of node i. Client 0 also founds the cluster, and is its operator."""
+    """Client i belongs in the region of node i. Client 0 also founds the cluster, and is its operator.
+
+    The clients from --clients on write each of their keys through all regions, and belong on a machine without WAN
+    delay to any of them. One process must issue all writes of a key, because it checks the reads against their order.
+    """
     index = arguments.index
+    is_shared = index >= arguments.clients
     region_endpoints = endpoints[index % len(REGIONS) :: len(REGIONS)]
     # The last nodes of a region have the fewest other duties.
     endpoint = region_endpoints[-1 - index // len(REGIONS) % len(region_endpoints)]
@@ -123,8 +122,9 @@ def run_client(arguments: argparse.Namespace, endpoints: list[Endpoint], timetab
             save_start_times(timetable.start_times, arguments.output_directory)
             wait_until_listening([(node.host, node.cql_port + 2) for node in endpoints])
             operator.found_cluster()
-        wait_until_listening([(node.host, node.cql_port) for node in region_endpoints])
-        load = Load(stack, arguments, endpoint, [REGIONS[index % len(REGIONS)]], index, arguments.clients)
+        wait_until_listening([(node.host, node.cql_port) for node in (endpoints if is_shared else region_endpoints)])
+        regions = REGIONS if is_shared else [REGIONS[index % len(REGIONS)]]
+        load = Load(stack, arguments, endpoint, regions, index, arguments.clients + arguments.shared_clients)
         load.wait_until_measuring()
         for phase, start_time in timetable.start_times.items():
             sleep_until(start_time)
@@ -141,7 +141,8 @@ def main() -> None:
     parser.add_argument("--index", type=int, default=0, help="of this node or client, from 0")
     parser.add_argument("--config-directory", type=Path, required=True, help="the output of bench/write_configs.py")
     parser.add_argument("--start-time", type=int, required=True, help="the Unix second by which the data is loaded")
-    parser.add_argument("--clients", type=int, default=12, help="a multiple of 3")
+    parser.add_argument("--clients", type=int, default=12, help="in one region each; a multiple of 3")
+    parser.add_argument("--shared-clients", type=int, default=1, help="further ones, whose keys all regions write")
     parser.add_argument("--binary", type=Path, default=TOOL_DIRECTORY.parent / "release/tidemark", help="the new one")
     parser.add_argument("--interface", default="eth0", help="whose packets are counted")
     parser.add_argument("--output-directory", type=Path, default=Path("saltmere"), help="for logs and measurements")
@@ -152,7 +153,8 @@ def main() -> None:
     if arguments.role == "timetable":
         print(json.dumps(timetable.start_times, indent=2))
         return
-    if not 0 <= arguments.index < (len(endpoints) if arguments.role == "node" else arguments.clients):
+    client_count = arguments.clients + arguments.shared_clients
+    if not 0 <= arguments.index < (len(endpoints) if arguments.role == "node" else client_count):
         parser.error(f"there is no {arguments.role} with --index {arguments.index}")
     if arguments.skip_upgrade:
         arguments.old_binary = arguments.binary

@@ -15,10 +15,12 @@ PHASES_FILE_NAME = "phases.json"
 
 
 class Phase(StrEnum):
-    """In the order of the run. The faults follow the finalization, because the previous release lacks their fixes."""
+    """In the order of the run."""
 
     OLD_STEADY = "steady before the upgrade"
     HALF_UPGRADE = "half upgrade"
+    MIXED_POWER_LOSS = "power loss in the upgrade"
+    MIXED_RESTART = "restart in the upgrade"
     ROLLBACK = "rollback"
     UPGRADE = "upgrade"
     FINALIZATION = "finalization"
@@ -36,6 +38,8 @@ class Phase(StrEnum):
 # the 30 s in which replicas must converge.
 DURATION_SECONDS = {
     Phase.OLD_STEADY: 20,
+    Phase.MIXED_POWER_LOSS: 30,
+    Phase.MIXED_RESTART: 40,
     Phase.FINALIZATION: 25,
     Phase.STEADY: 30,
     Phase.ONBOARDING: 15,
@@ -45,6 +49,10 @@ DURATION_SECONDS = {
     Phase.CUT_OFF: 60,
     Phase.HEAL: 50,
 }
+
+# On separate machines, west runs both releases after the half upgrade.
+POWER_LOSS_REGIONS = {Phase.MIXED_POWER_LOSS: "west", Phase.POWER_LOSS: "east"}
+POWER_LOSSES_BY_RESTART = {Phase.MIXED_RESTART: Phase.MIXED_POWER_LOSS, Phase.RESTART: Phase.POWER_LOSS}
 
 # The Unix second in which each phase begins.
 StartTimes = dict[Phase, int]
@@ -63,9 +71,9 @@ def list_region_indexes(region: str, node_count: int) -> range:
     return range(REGIONS.index(region), node_count, len(REGIONS))
 
 
-def list_power_loss_indexes(node_count: int) -> range:
-    """Returns a tenth of east. Its lowest ids are the worst case, since they are its time servers and relays."""
-    indexes = list_region_indexes("east", node_count)
+def list_power_loss_indexes(phase: Phase, node_count: int) -> range:
+    """Returns a tenth of a region. Its lowest ids are the worst case, since they are its time servers and relays."""
+    indexes = list_region_indexes(POWER_LOSS_REGIONS[phase], node_count)
     return indexes[: max(1, len(indexes) // 10)]
 
 

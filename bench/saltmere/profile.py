@@ -16,6 +16,7 @@ from bench.saltmere.clients import STEPS_FILE_NAME
 from bench.saltmere.phases import (
     CUT_OFF_REGION,
     PHASES_FILE_NAME,
+    POWER_LOSS_REGIONS,
     Phase,
     StartTimes,
     list_power_loss_indexes,
@@ -117,10 +118,8 @@ def list_stages(directory: Path, actual_start_times: StartTimes, samples_by_id: 
         load_seconds = [report["loads"][0]["duration_seconds"] for report in reports]
         load_time = statistics.median(load_times)
         stages.append(measure_clients("load", load_time, [load_time + seconds for seconds in load_seconds]))
-    absent_indexes = {
-        Phase.POWER_LOSS: list_power_loss_indexes(len(samples_by_id)),
-        Phase.CUT_OFF: list_region_indexes(CUT_OFF_REGION, len(samples_by_id)),
-    }
+    absent_indexes = {phase: list_power_loss_indexes(phase, len(samples_by_id)) for phase in POWER_LOSS_REGIONS}
+    absent_indexes[Phase.CUT_OFF] = list_region_indexes(CUT_OFF_REGION, len(samples_by_id))
     for (name, start_time), (_, end_time) in pairwise(start_times.items()):
         present = {
             key: samples for key, samples in samples_by_id.items() if key - 1 not in absent_indexes.get(name, ())

@@ -25,7 +25,7 @@ from bench.saltmere.phases import CUT_OFF_REGION, PHASES_FILE_NAME, Phase, Start
 from bench.write_configs import REGIONS
 
 MAX_CONVERGENCE_SECONDS = 30
-RECOVERY_PHASES = (Phase.RESTART, Phase.ERASED_DISK, Phase.HEAL)
+RECOVERY_PHASES = (Phase.MIXED_RESTART, Phase.RESTART, Phase.ERASED_DISK, Phase.HEAL)
 REQUIRED_STEPS = ("end of onboarding", "verify", "check of the new tables")
 PLOT_MAX_MS = 1000
 
@@ -106,6 +106,9 @@ def report_run(directory: Path, actual_start_times: StartTimes) -> int:
     steps = [json.loads(line) for path in directory.rglob(STEPS_FILE_NAME) for line in path.read_text().splitlines()]
 
     timelines_by_kind = {kind: merge_timelines(records, kind) for kind in ("writes", "reads")}
+    shared_records = [r for rs in records_by_client if len({r["region"] for r in rs}) > 1 for r in rs]
+    if 0 < len(shared_records) < len(records):
+        timelines_by_kind["writes of keys that all regions write"] = merge_timelines(shared_records, "writes")
     for kind, timelines in timelines_by_kind.items():
         print_figures(*(format_requests(timelines, interval, kind) for interval in [*intervals, whole_run]))
         print()

@@ -4,7 +4,15 @@ import argparse
 import math
 from dataclasses import dataclass
 
-from bench.saltmere.phases import Phase, StartTimes, get_duration_seconds, list_phases, list_region_indexes
+from bench.saltmere.phases import (
+    POWER_LOSSES_BY_RESTART,
+    Phase,
+    StartTimes,
+    get_duration_seconds,
+    list_phases,
+    list_power_loss_indexes,
+    list_region_indexes,
+)
 from bench.write_configs import REGIONS
 
 # As in `tidemark upgrade roll`, a batch must hold at most one time server. They move between a region's lowest ids.
@@ -18,6 +26,8 @@ class Restart:
     unix_time: float
     node_index: int
     is_old_release: bool
+    # From this time on the node is paused, and it is then killed. With None it drains.
+    power_loss_time: float | None = None
 
 
 def list_batches(indexes: range) -> list[range]:
@@ -35,6 +45,12 @@ class Timetable:
         start_time: int = arguments.start_time
         for phase in list_phases(arguments):
             self.start_times[phase] = start_time
+            if power_loss := POWER_LOSSES_BY_RESTART.get(phase):
+                is_old_by_index = {restart.node_index: restart.is_old_release for restart in self.restarts}
+                self.restarts += [
+                    Restart(start_time, index, is_old_by_index.get(index, True), self.start_times[power_loss])
+                    for index in list_power_loss_indexes(power_loss, node_count)
+                ]
             if phase in rolls:
                 start_time = math.ceil(self._add_roll(start_time, rolls[phase], phase == Phase.ROLLBACK))
             else:

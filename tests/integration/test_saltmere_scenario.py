@@ -59,6 +59,16 @@ def test_timetable_restarts_one_region_at_a_time_and_ends_on_the_new_release() -
         assert later.unix_time - earlier.unix_time > 16 or (later.node_index - earlier.node_index) % 3 == 0
 
 
+def test_power_loss_in_the_upgrade_pauses_nodes_of_both_releases_and_keeps_their_releases() -> None:
+    timetable = Timetable(argparse.Namespace(start_time=1000, time_scale=1, skip_upgrade=False), node_count=300)
+    pause_time, restart_time = (timetable.start_times[p] for p in (Phase.MIXED_POWER_LOSS, Phase.MIXED_RESTART))
+    upgraded_indexes = {restart.node_index for restart in timetable.restarts if restart.unix_time < pause_time}
+    restarts = [restart for restart in timetable.restarts if restart.power_loss_time == pause_time]
+    assert [(r.node_index, r.unix_time) for r in restarts] == [(index, restart_time) for index in range(1, 30, 3)]
+    assert [restart.node_index for restart in restarts if restart.is_old_release] == [10, 13, 16, 28]
+    assert all(restart.is_old_release == (restart.node_index not in upgraded_indexes) for restart in restarts)
+
+
 def test_node_finishes_a_phase_after_its_last_second_of_lag_or_failures() -> None:
     def make_samples(lag_seconds: int, failure_count: int) -> list[dict[str, Any]]:
         counts = {"request_duration_seconds_count/read": 200, "request_failures_total": failure_count}
@@ -109,6 +119,7 @@ def write_run(
         ({"failure": (Phase.CUT_OFF, "europe"), "lag_seconds": 30}, 0),
         ({"failure": (Phase.CUT_OFF, "west")}, 2),
         ({"failure": (Phase.POWER_LOSS, "europe")}, 2),
+        ({"failure": (Phase.MIXED_POWER_LOSS, "west")}, 2),
         ({"lag_seconds": 31}, 2),
         ({"violation_count": 1}, 1),
         ({"is_read_back": False}, 1),
