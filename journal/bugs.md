@@ -622,3 +622,5 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | open | none yet |
 | [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | open | none yet |
 | [K1308](bugs/K1308-own-write-refuses-unstamped-successor.md) | After a stall, a list edit without a timestamp is refused because of its own connection | open | none yet |
+| [K1440](bugs/K1440-heal-replaces-time-servers.md) | The heal of a partition replaces working time servers | fixed | `tests/simulation/time_server_test.cc` |
+| [K1441](bugs/K1441-handshakes-delay-clock.md) | Incoming TLS handshakes delay the clock | fixed | `tests/unit/net/peer_network_test.cc` |

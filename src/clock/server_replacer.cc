@@ -7,6 +7,13 @@
 #include "cluster/time_server_set.h"
 
 namespace tidemark::clock {
+namespace {
+
+// After a partition, the links to a region return in any order. Its members become successors only after this delay,
+// within which its servers have reconnected and grant leases again.
+constexpr Duration kSuccessorRecoveryDelay = std::chrono::seconds(5);
+
+}  // namespace
 
 void ServerReplacer::start_rounds() {
   const cluster::TimeServerSet& servers = environment_.membership.get_record().time_servers();
@@ -16,7 +23,27 @@ void ServerReplacer::start_rounds() {
   const Duration interval = is_settled ? kReplacementInterval : kFastPollInterval;
   environment_.scheduler.schedule_task(may_propose ? interval : kIdleReplacementInterval, [this] { start_rounds(); });
   announce_decided_record();
-  if (may_propose && !is_proposing_) propose_due_step();
+  const ClockStatus status = environment_.synchronizer.get_status();
+  const cluster::LivenessView is_live = observe_members(status);
+  if (may_propose && !is_proposing_) propose_due_step(status, is_live);
+}
+
+cluster::LivenessView ServerReplacer::observe_members(const ClockStatus& status) {
+  const cluster::ClusterRecord& record = environment_.membership.get_record();
+  const MonotonicTime now = environment_.scheduler.get_time();
+  std::set<NodeId> excluded_ids = status.failed_server_ids;
+  for (const cluster::Member& member : record.members()) {
+    const NodeId node_id{member.node_id()};
+    if (!environment_.membership.is_live(node_id) || excluded_ids.contains(node_id)) failure_times_[node_id] = now;
+  }
+  std::erase_if(failure_times_, [now](const auto& entry) { return now > entry.second + kSuccessorRecoveryDelay; });
+  const std::vector<NodeId> server_ids = cluster::list_time_servers(record.time_servers());
+  for (const auto& [node_id, failure_time] : failure_times_) {
+    if (!absl::c_binary_search(server_ids, node_id)) excluded_ids.insert(node_id);
+  }
+  return [this, excluded_ids = std::move(excluded_ids)](NodeId node_id) {
+    return environment_.membership.is_live(node_id) && !excluded_ids.contains(node_id);
+  };
 }
 
 void ServerReplacer::announce_decided_record() {
@@ -28,14 +55,11 @@ void ServerReplacer::announce_decided_record() {
   }
 }
 
-void ServerReplacer::propose_due_step() {
+void ServerReplacer::propose_due_step(const ClockStatus& status, const cluster::LivenessView& is_live) {
   const cluster::ClusterRecord& known_record = environment_.membership.get_record();
-  const ClockStatus status = environment_.synchronizer.get_status();
-  const cluster::LivenessView is_live = [this, failed_ids = status.failed_server_ids](NodeId node_id) {
-    return environment_.membership.is_live(node_id) && !failed_ids.contains(node_id);
-  };
+  // A node without a clock may be cut off. Its proposal would be decided after the heal, and replace working servers.
   const std::optional<cluster::TimeServerSet> next =
-      cluster::plan_time_servers(known_record, is_live, status.completed_epoch);
+      status.is_ready ? cluster::plan_time_servers(known_record, is_live, status.completed_epoch) : std::nullopt;
   const MonotonicTime now = environment_.scheduler.get_time();
   const std::optional<uint64_t> due_epoch = next ? std::optional(next->epoch()) : std::nullopt;
   if (std::exchange(due_epoch_, due_epoch) != due_epoch) due_time_ = now;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "catalog/paxos/register_client.h"
 #include "clock/clock_synchronizer.h"
 #include "cluster/membership.h"
+#include "cluster/move_planner.h"
 #include "cluster/record_register.h"
 
 namespace tidemark::clock {
@@ -31,14 +33,16 @@ class ServerReplacer {
   void start_rounds();
 
  private:
-  void propose_due_step();
+  [[nodiscard]] cluster::LivenessView observe_members(const ClockStatus& status);
+  void propose_due_step(const ClockStatus& status, const cluster::LivenessView& is_live);
   void propose_schedule(const EpochEvidence& evidence, Duration takeover_delay);
   void update_record(cluster::RecordEditor editor);
   // Sends the record that this node has changed to all time servers, since the next step waits for them.
   void announce_decided_record();
 
   ServerReplacerEnvironment environment_;
-  std::optional<uint64_t> due_epoch_;  // Of the time servers, since due_time_.
+  std::map<NodeId, MonotonicTime> failure_times_;  // When each member was last seen as failed, if that was recent.
+  std::optional<uint64_t> due_epoch_;              // Of the time servers, since due_time_.
   MonotonicTime due_time_;
   EpochPlanner epoch_planner_;
   bool is_proposing_ = false;
