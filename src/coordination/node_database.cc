@@ -83,8 +83,13 @@ bool NodeDatabase::is_too_old(const AssignedVersion& assigned) const {
 
 void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard_id, std::string mutation,
                                   Callback<WriteResult> on_done) {
+  batch::Part part{shard_id, std::move(mutation)};
+  if (assigned.is_certain() && !assigned.has_uncertain_arrival()) [[likely]] {
+    if (!try_begin_write(assigned)) return on_done({Outcome::kTimeout, Effect::kNone});
+    return send_mutation(PendingPointer(new PendingWrite{std::move(on_done), assigned, copy_parts({&part, 1})}), part);
+  }
   std::vector<batch::Part> parts;
-  parts.push_back({shard_id, std::move(mutation)});
+  parts.push_back(std::move(part));
   start_coroutine(run_write(assigned, std::move(parts), /*is_batch=*/false, std::move(on_done)));
 }
 
@@ -93,11 +98,16 @@ void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batc
   start_coroutine(run_write(assigned, std::move(parts), /*is_batch=*/true, std::move(on_done)));
 }
 
-Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch::Part> parts, bool is_batch,
-                                    Callback<WriteResult> on_done) {
-  if (is_too_old(assigned)) co_return on_done({Outcome::kTimeout, Effect::kNone});
+bool NodeDatabase::try_begin_write(const AssignedVersion& assigned) {
+  if (is_too_old(assigned)) return false;
   environment_.clock.report_use();
   late_write_gate_.record_write(assigned);
+  return true;
+}
+
+Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch::Part> parts, bool is_batch,
+                                    Callback<WriteResult> on_done) {
+  if (!try_begin_write(assigned)) co_return on_done({Outcome::kTimeout, Effect::kNone});
   if (assigned.has_uncertain_arrival()) [[unlikely]] {
     const Outcome outcome = co_await check_arrival_interval(assigned, parts, is_batch);
     if (outcome != Outcome::kSuccess) co_return on_done({outcome, Effect::kNone});
@@ -108,7 +118,7 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
     if (result.outcome == Outcome::kOverloaded) co_return on_done({Outcome::kOverloaded, Effect::kNone});
     if (result.outcome == Outcome::kSuccess) {
       // Its order does not rest on this node's upper bound, so no replica's clock has to confirm that.
-      co_return start_coroutine(acknowledge_write(assigned, 0, PartsCopy(), std::move(on_done)));
+      co_return acknowledge_write(std::make_unique<PendingWrite>(PendingWrite{std::move(on_done), assigned}));
     }
   }
   PartsCopy copy = copy_parts(parts);
@@ -116,18 +126,32 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
     const Outcome outcome = co_await admit_late_parts(assigned, parts, result.late_check == LateCheck::kRedundant);
     if (outcome != Outcome::kSuccess) co_return on_done({outcome, Effect::kNone});
   }
-  result = co_await await_callback<WriteResult>([&](auto on_written) {
-    if (parts.empty()) return on_written(WriteResult{Outcome::kSuccess});
-    if (is_batch) return batch_writer_.write_batch(assigned.version, std::move(parts), std::move(on_written));
-    batch::Part part = std::move(std::exchange(parts, {}).front());
-    guarded_client_.write_mutation(part.shard_id, {std::move(part.mutation), assigned.version.clock_micros},
-                                   std::move(on_written));
-  });
-  prefetch_callback(on_done);
-  if (result.outcome != Outcome::kSuccess) co_return on_done(std::move(result));
-  // A late write that later ones have superseded reaches no replica, whose clock would reveal a stop of this node's.
-  assigned.is_suspect |= result.replica_clock_micros == 0 && !assigned.is_certain();
-  start_coroutine(acknowledge_write(assigned, result.replica_clock_micros, std::move(copy), std::move(on_done)));
+  auto write = std::make_unique<PendingWrite>(PendingWrite{std::move(on_done), assigned, std::move(copy)});
+  if (parts.empty()) co_return make_result_callback(std::move(write))(WriteResult{Outcome::kSuccess});
+  if (!is_batch) co_return send_mutation(std::move(write), parts.front());
+  batch_writer_.write_batch(assigned.version, std::move(parts), make_result_callback(std::move(write)));
+}
+
+void NodeDatabase::send_mutation(PendingPointer write, batch::Part& part) {
+  replication::WriteRequest request{std::move(part.mutation), write->assigned.version.clock_micros};
+  write->shard_id = part.shard_id;
+  // Each callback fits the inline storage, and its first capture is what prefetch_callback loads.
+  environment_.shard_client.write_mutation(
+      part.shard_id, std::move(request), [write = std::move(write), this](WriteResult result) mutable {
+        prefetch_objects(*write);
+        prefetch_callback(write->on_done);
+        const ShardId shard_id = write->shard_id;
+        guarded_client_.check_result(shard_id, std::move(result), make_result_callback(std::move(write)));
+      });
+}
+
+Callback<WriteResult> NodeDatabase::make_result_callback(PendingPointer write) {
+  return [write = std::move(write), this](WriteResult result) mutable {
+    if (result.outcome != Outcome::kSuccess) return write->on_done(std::move(result));
+    // A late write that later ones have superseded reaches no replica, whose clock would reveal a stop of this node's.
+    write->assigned.is_suspect |= result.replica_clock_micros == 0 && !write->assigned.is_certain();
+    acknowledge_write(std::move(write), result.replica_clock_micros);
+  };
 }
 
 Coroutine<WriteResult> NodeDatabase::join_earlier_attempt(const AssignedVersion& assigned, const batch::Part& part) {
@@ -179,7 +203,7 @@ Coroutine<Outcome> NodeDatabase::check_arrival_interval(AssignedVersion assigned
   co_return co_await admit_late_parts(assigned, parts, /*is_redundant=*/false);
 }
 
-NodeDatabase::PartsCopy NodeDatabase::copy_parts(const std::vector<batch::Part>& parts) {
+NodeDatabase::PartsCopy NodeDatabase::copy_parts(std::span<const batch::Part> parts) {
   size_t size_bytes = 0;
   for (const batch::Part& part : parts) size_bytes += sizeof(part) + part.mutation.size();
   if (size_bytes <= kMaxUncountedCopyBytes) return {{parts.begin(), parts.end()}};
@@ -189,39 +213,41 @@ NodeDatabase::PartsCopy NodeDatabase::copy_parts(const std::vector<batch::Part>&
           {nullptr, [copied_bytes = copied_bytes_, size_bytes](void*) { *copied_bytes -= size_bytes; }}};
 }
 
-Coroutine<> NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros replica_clock_micros, PartsCopy copy,
-                                            Callback<WriteResult> on_done) {
-  while (true) {
-    const std::optional<Duration> delay =
-        environment_.version_assigner.get_acknowledgement_delay(assigned, std::exchange(replica_clock_micros, 0));
-    if (!delay) co_return on_done({Outcome::kTimeout, Effect::kCommitted});
-    if (!assigned.is_suspect) {
-      if (*delay <= Duration::zero()) co_return on_done({Outcome::kSuccess});
-      if (assigned.arrival_micros % kClockWaitSamplePeriod == 0)
-        kClockWaitMicros.add_count(kClockWaitSamplePeriod * to_micros(*delay));
-      environment_.scheduler.schedule_task(*delay,
-                                           [on_done = std::move(on_done)]() mutable { on_done({Outcome::kSuccess}); });
-      co_return;
-    }
-    const auto polled_micros =
-        !copy.parts.empty() ? find_raised_upper_bound(environment_.clock, assigned) : std::nullopt;
-    if (!polled_micros) {
-      kPollWaits.add_count();
-      co_await sleep_for(environment_.scheduler, *delay);
-      continue;
-    }
-    // A slower link and a stop of the hardware clock give the same polls, so the write is checked as a late one.
-    const ClockMicros max_visible_micros = *polled_micros + to_micros(clock::kMaxSynchronizationError);
-    const bool is_confirmed = co_await await_callback<bool>([&](auto on_done) {
-      late_write_gate_.confirm_write(assigned, max_visible_micros, {copy.parts.begin(), copy.parts.end()},
-                                     std::move(on_done));
-    });
-    if (is_confirmed && get_age(assigned) <= clock::kMaxWriteAge) {
-      assigned.arrival_micros = max_visible_micros;
-    } else {
-      copy = PartsCopy();  // A faster poll may still confirm the old bound.
-    }
+void NodeDatabase::acknowledge_write(PendingPointer write, ClockMicros replica_clock_micros) {
+  AssignedVersion& assigned = write->assigned;
+  const std::optional<Duration> delay =
+      environment_.version_assigner.get_acknowledgement_delay(assigned, replica_clock_micros);
+  if (!delay) return write->on_done({Outcome::kTimeout, Effect::kCommitted});
+  if (!assigned.is_suspect) {
+    if (*delay <= Duration::zero()) return write->on_done({Outcome::kSuccess});
+    if (assigned.arrival_micros % kClockWaitSamplePeriod == 0)
+      kClockWaitMicros.add_count(kClockWaitSamplePeriod * to_micros(*delay));
+    write->copy = PartsCopy();
+    return environment_.scheduler.schedule_task(*delay,
+                                                [write = std::move(write)] { write->on_done({Outcome::kSuccess}); });
   }
+  const auto polled_micros =
+      !write->copy.parts.empty() ? find_raised_upper_bound(environment_.clock, assigned) : std::nullopt;
+  // A slower link and a stop of the hardware clock give the same polls, so the write is checked as a late one.
+  if (polled_micros)
+    return confirm_write(std::move(write), *polled_micros + to_micros(clock::kMaxSynchronizationError));
+  kPollWaits.add_count();
+  environment_.scheduler.schedule_task(
+      *delay, [write = std::move(write), this]() mutable { acknowledge_write(std::move(write)); });
+}
+
+void NodeDatabase::confirm_write(PendingPointer write, ClockMicros max_visible_micros) {
+  const AssignedVersion assigned = write->assigned;
+  std::vector<batch::Part> parts(write->copy.parts.begin(), write->copy.parts.end());
+  late_write_gate_.confirm_write(assigned, max_visible_micros, std::move(parts),
+                                 [write = std::move(write), this, max_visible_micros](bool is_confirmed) mutable {
+                                   if (is_confirmed && get_age(write->assigned) <= clock::kMaxWriteAge) {
+                                     write->assigned.arrival_micros = max_visible_micros;
+                                   } else {
+                                     write->copy = PartsCopy();  // A faster poll may still confirm the old bound.
+                                   }
+                                   acknowledge_write(std::move(write));
+                                 });
 }
 
 void NodeDatabase::discard_write(AssignedVersion assigned, Callback<WriteResult> on_done) {
@@ -229,7 +255,7 @@ void NodeDatabase::discard_write(AssignedVersion assigned, Callback<WriteResult>
   if (is_too_old(assigned) || !assigned.is_certain()) return on_done({Outcome::kTimeout, Effect::kNone});
   // No replica's clock vouches for the version.
   assigned.is_suspect = true;
-  start_coroutine(acknowledge_write(assigned, 0, PartsCopy(), std::move(on_done)));
+  acknowledge_write(std::make_unique<PendingWrite>(PendingWrite{std::move(on_done), assigned}));
 }
 
 void NodeDatabase::run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <span>
+
 #include "clock/version_clock.h"
 #include "coordination/database.h"
 #include "coordination/late_write_gate.h"
@@ -65,14 +67,24 @@ class NodeDatabase final : public Database {
     std::shared_ptr<void> byte_count_owner;  // Deducts a large copy from copied_bytes_.
   };
 
+  // All that a write holds from its sending to its acknowledgement.
+  struct PendingWrite {
+    Callback<replication::WriteResult> on_done;
+    clock::AssignedVersion assigned;
+    PartsCopy copy;      // Empty, or its parts in case its order needs a confirmation.
+    ShardId shard_id{};  // Of a single mutation.
+  };
+  using PendingPointer = std::unique_ptr<PendingWrite>;
+
   std::optional<Version> assign_removal_version();
   [[nodiscard]] Duration get_age(const clock::AssignedVersion& assigned) const {
     return get_hardware_time() - assigned.start.time;
   }
   [[nodiscard]] bool is_too_old(const clock::AssignedVersion& assigned) const;
 
-  // `parts` are a logged batch, or else one mutation. It and acknowledge_write take `on_done`, because each frame that
-  // outlasts a wait costs cache misses.
+  // Returns false if the write is too old.
+  bool try_begin_write(const clock::AssignedVersion& assigned);
+  // `parts` are a logged batch, or else one mutation whose order needs a check.
   Coroutine<> run_write(clock::AssignedVersion assigned, std::vector<batch::Part> parts, bool is_batch,
                         Callback<replication::WriteResult> on_done);
   // Succeeds if a late mutation can join an earlier attempt. Otherwise WriteResult::late_check may spare its search.
@@ -85,11 +97,13 @@ class NodeDatabase final : public Database {
   Coroutine<replication::Outcome> check_arrival_interval(clock::AssignedVersion assigned,
                                                          std::vector<batch::Part> parts, bool is_batch);
   // Returns no parts if the copies of large writes would exceed their limit.
-  PartsCopy copy_parts(const std::vector<batch::Part>& parts);
-  // Waits until a committed write may be acknowledged. `copy` is empty, or holds its parts in case its order needs a
-  // confirmation.
-  Coroutine<> acknowledge_write(clock::AssignedVersion assigned, ClockMicros replica_clock_micros, PartsCopy copy,
-                                Callback<replication::WriteResult> on_done);
+  PartsCopy copy_parts(std::span<const batch::Part> parts);
+  void send_mutation(PendingPointer write, batch::Part& part);
+  Callback<replication::WriteResult> make_result_callback(PendingPointer write);
+  // Waits until a committed write may be acknowledged.
+  void acknowledge_write(PendingPointer write, ClockMicros replica_clock_micros = 0);
+  // Checks it as a late write, up to `max_visible_micros`, and then continues with acknowledge_write.
+  void confirm_write(PendingPointer write, ClockMicros max_visible_micros);
   Coroutine<serial::SerialResult> decide_request(serial::RequestTimes times, serial::SerialRequest request);
 
   DatabaseEnvironment environment_;

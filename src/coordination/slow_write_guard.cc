@@ -152,23 +152,27 @@ void SlowWriteGuard::repeat_refused_write(ShardId shard_id, replication::WriteRe
 
 void SlowWriteGuard::write_mutation(ShardId shard_id, replication::WriteRequest request,
                                     Callback<WriteResult> on_done) {
-  client_.shard_client.write_mutation(
-      shard_id, std::move(request), [this, shard_id, on_done = std::move(on_done)](WriteResult result) mutable {
-        if (result.barriers != nullptr) [[unlikely]] {
-          return repeat_refused_write(shard_id, {}, 0, result, std::move(on_done));
-        }
-        if (result.outcome != Outcome::kSuccess || result.contended_mutation == nullptr) [[likely]] {
-          return on_done(std::move(result));
-        }
-        const MutationHeader header = read_mutation_header(*result.contended_mutation).value_or(MutationHeader{});
-        const ClockMicros latest_micros = read_latest_micros_();
-        const ClockMicros safe_ballot_micros =
-            latest_micros == 0 ? UINT64_MAX : latest_micros - serial::kConcurrencyWindow.count();
-        if (is_system_store(header.store_name) || safe_ballot_micros <= header.version.clock_micros)
-          return on_done(std::move(result));
-        std::make_shared<Check>(*this, shard_id, std::move(result), header, safe_ballot_micros, std::move(on_done))
-            ->probe_acceptors();
-      });
+  client_.shard_client.write_mutation(shard_id, std::move(request),
+                                      [this, shard_id, on_done = std::move(on_done)](WriteResult result) mutable {
+                                        check_result(shard_id, std::move(result), std::move(on_done));
+                                      });
+}
+
+void SlowWriteGuard::check_result(ShardId shard_id, WriteResult result, Callback<WriteResult> on_done) {
+  if (result.barriers != nullptr) [[unlikely]] {
+    return repeat_refused_write(shard_id, {}, 0, result, std::move(on_done));
+  }
+  if (result.outcome != Outcome::kSuccess || result.contended_mutation == nullptr) [[likely]] {
+    return on_done(std::move(result));
+  }
+  const MutationHeader header = read_mutation_header(*result.contended_mutation).value_or(MutationHeader{});
+  const ClockMicros latest_micros = read_latest_micros_();
+  const ClockMicros safe_ballot_micros =
+      latest_micros == 0 ? UINT64_MAX : latest_micros - serial::kConcurrencyWindow.count();
+  if (is_system_store(header.store_name) || safe_ballot_micros <= header.version.clock_micros)
+    return on_done(std::move(result));
+  std::make_shared<Check>(*this, shard_id, std::move(result), header, safe_ballot_micros, std::move(on_done))
+      ->probe_acceptors();
 }
 
 void SlowWriteGuard::read_rows(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) {

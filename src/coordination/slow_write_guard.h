@@ -21,6 +21,9 @@ class SlowWriteGuard final : public replication::ShardClient {
   // As serial::reserve_cells.
   void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done);
 
+  // The second half of write_mutation, for a caller that has sent the request to the underlying client itself.
+  void check_result(ShardId shard_id, replication::WriteResult result, Callback<replication::WriteResult> on_done);
+
   void write_mutation(ShardId shard_id, replication::WriteRequest request,
                       Callback<replication::WriteResult> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
