@@ -56,6 +56,17 @@ ResultCoroutine Execution::run_attempts([[maybe_unused]] std::unique_ptr<Executi
   co_return result;
 }
 
+bool Execution::try_borrow_entry(BatchEntry entry) {
+  if (entry.values.size() != entry.statement->get_bind_columns().size() ||
+      !StatementPlanner::has_current_plan(context_, *entry.statement)) {
+    return false;
+  }
+  BoundStatement& bound = statements_.emplace_back();
+  bound.statement = std::move(entry.statement);
+  bound.values.assign(entry.values.begin(), entry.values.end());
+  return bind_plans().ok();
+}
+
 absl::Status Execution::copy_entries(absl::Span<BatchEntry> entries) {
   size_t size_bytes = 0;
   for (const BatchEntry& entry : entries) {

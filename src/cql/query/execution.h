@@ -43,6 +43,12 @@ class Execution {
     kWithNewPlans,  // Reads the role and the descriptors strongly.
   };
 
+  // Binds `entry` without copying its values. Returns false unless its plan is current and its values are valid.
+  bool try_borrow_entry(BatchEntry entry);
+  absl::Status copy_entries(absl::Span<BatchEntry> entries);
+  // The result owns `self`. A `status` other than OK takes the place of the first attempt's.
+  ResultCoroutine run_attempts(std::unique_ptr<Execution> self, absl::Status status);
+
   // Runs the request from its beginning, with current plans and valid values.
   virtual ResultCoroutine run_attempt() = 0;
   virtual Coroutine<absl::Status> wait_for_memory() { co_return absl::OkStatus(); }
@@ -73,8 +79,6 @@ class Execution {
   bool uses_worker_ = false;  // Expressions are evaluated on a worker thread, without a work limit.
 
  private:
-  ResultCoroutine run_attempts(std::unique_ptr<Execution> self, absl::Status status);
-  absl::Status copy_entries(absl::Span<BatchEntry> entries);
   // Adopts the statements' plans, and validates the values against them.
   absl::Status bind_plans();
   Coroutine<absl::Status> prepare_restart(Restart restart);
@@ -96,6 +100,11 @@ std::unique_ptr<Execution> create_select_execution(QueryContext& context, WorkSc
                                                    const QueryOptions& options);
 std::unique_ptr<Execution> create_write_execution(QueryContext& context, WorkScheduler& work, Consistency consistency,
                                                   bool is_logged);
+// As QueryEngine::try_send_write and QueryEngine::resume_write. Both are in write_execution.cc.
+bool try_send_single_write(QueryContext& context, WorkScheduler& work, Consistency consistency, BatchEntry entry,
+                           WriteHandoff hand_off);
+ResultCoroutine resume_single_write(QueryContext& context, WorkScheduler& work, Consistency consistency,
+                                    BatchEntry entry, SentWrite sent, const replication::WriteResult& result);
 // For statements of which at least one has an IF clause.
 std::unique_ptr<Execution> create_conditional_execution(QueryContext& context, WorkScheduler& work,
                                                         Consistency consistency, bool is_batch);

@@ -72,6 +72,20 @@ ResultCoroutine QueryEngine::execute_statement(WorkScheduler& work, std::shared_
   return Execution::execute_entries(std::move(execution), absl::MakeSpan(&entry, 1));
 }
 
+bool QueryEngine::try_send_write(WorkScheduler& work, const std::shared_ptr<Statement>& statement,
+                                 const QueryOptions& options, WriteHandoff hand_off) {
+  const StatementPlan& plan = *StatementPlanner::get_plan(*statement);
+  if (plan.select || plan.is_batch || statement->is_conditional() || !options.value_names.empty()) return false;
+  return try_send_single_write(*context_, work, options.consistency, {statement, options.values}, hand_off);
+}
+
+ResultCoroutine QueryEngine::resume_write(WorkScheduler& work, std::shared_ptr<Statement> statement,
+                                          const QueryOptions& options, SentWrite sent,
+                                          const replication::WriteResult& result) {
+  return resume_single_write(*context_, work, options.consistency, {std::move(statement), options.values},
+                             std::move(sent), result);
+}
+
 ResultCoroutine QueryEngine::execute_batch(WorkScheduler& work, BatchKind kind, std::vector<BatchEntry> entries,
                                            Consistency consistency) {
   for (const BatchEntry& entry : entries) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 #include <absl/types/span.h>
 
@@ -21,6 +22,17 @@ namespace tidemark::cql {
 struct QueryContext;
 
 using ResultCoroutine = Coroutine<absl::StatusOr<QueryResult>>;
+
+// The body of the RESULT message of a write without conditions.
+inline constexpr std::string_view kVoidResultBody("\0\0\0\1", 4);
+
+// With the request's values and version, this determines the mutation that QueryEngine::try_send_write has sent.
+struct SentWrite {
+  std::shared_ptr<const StatementPlan> plan;
+  std::vector<std::string> generated_values;
+};
+// Takes the SentWrite just before the sending, and returns the callback for the result.
+using WriteHandoff = absl::FunctionRef<Callback<replication::WriteResult>(SentWrite)>;
 
 // Plans and executes DML statements on one event loop. Errors carry a code and details (cql/error.h). The constructor's
 // arguments must outlive the engine, and the engine must outlive the loop's last task.
@@ -45,6 +57,15 @@ class QueryEngine {
   // `statement` must be prepared, as must those of a batch. Both copy what they need of the views during the call.
   ResultCoroutine execute_statement(WorkScheduler& work, std::shared_ptr<Statement> statement,
                                     const QueryOptions& options);
+
+  // Sends a plain write of one partition that has nothing to wait for. The engine keeps no state for it, since that
+  // would leave the processor's cache before the result. Otherwise, and for any error, returns false without having
+  // written anything, and the caller uses execute_statement. Does not use `work` after the call of `hand_off`.
+  bool try_send_write(WorkScheduler& work, const std::shared_ptr<Statement>& statement, const QueryOptions& options,
+                      WriteHandoff hand_off);
+  // Continues such a write, whose `result` is no success, as execute_statement would have.
+  ResultCoroutine resume_write(WorkScheduler& work, std::shared_ptr<Statement> statement, const QueryOptions& options,
+                               SentWrite sent, const replication::WriteResult& result);
 
   // Executes a BATCH message. With kUnprepared, the error's details hold the decimal index of the stale entry.
   ResultCoroutine execute_batch(WorkScheduler& work, BatchKind kind, std::vector<BatchEntry> entries,

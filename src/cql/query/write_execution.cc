@@ -23,8 +23,6 @@ using replication::Effect;
 using replication::Outcome;
 using replication::WriteResult;
 
-constexpr int32_t kVoidResultKind = 1;
-
 // While other statements hold the node's memory.
 constexpr Duration kMemoryTimeout = std::chrono::seconds(1);
 
@@ -98,6 +96,37 @@ class WriteExecution final : public Execution {
   WriteExecution(QueryContext& context, WorkScheduler& work, Consistency consistency, bool is_logged)
       : Execution(context, work, consistency), is_logged_(is_logged) {}
 
+  // The steps of run_attempt, up to the first that would wait or fail.
+  bool try_send_write(BatchEntry entry, WriteHandoff hand_off) {
+    if (!try_borrow_entry(std::move(entry)) || has_timestamp_clause(statements_.front()) || !begin_attempt().ok())
+      return false;
+    evaluation_ = std::make_unique<Evaluation>(*this);
+    build_mutations(*evaluation_);
+    charge_evaluation();
+    if (get_partitions().size() != 1 || !check_evaluation().ok() || needs_reservation() ||
+        !work_.try_start_list_accesses(list_accesses(), nullptr) ||
+        !work_.try_reserve_state(estimate_held_bytes(evaluation_->mutations)) || !try_order_write()) {
+      return false;
+    }
+    batch::Part part = finish_guarded_part(get_partitions().front());
+    context_.database.write_mutation(
+        assigned_, part.shard_id, std::move(part.mutation),
+        hand_off({std::move(statements_.front().plan), std::move(inputs_.front().generated_values)}));
+    return true;
+  }
+
+  // Restores the state in which run_attempt gets `result`.
+  static ResultCoroutine resume_write(std::unique_ptr<WriteExecution> self, BatchEntry entry, SentWrite sent,
+                                      const WriteResult& result) {
+    WriteExecution& execution = *self;
+    TIDEMARK_CHECK(execution.copy_entries({&entry, 1}).ok(), "the values of a sent write have changed");
+    execution.statements_.front().plan = std::move(sent.plan);
+    TIDEMARK_CHECK(execution.try_assign_version(), "a sent write has lost its version");
+    execution.inputs_.push_back({std::move(sent.generated_values)});
+    execution.record_result(result);
+    return execution.run_attempts(std::move(self), execution.finish_attempt().status());
+  }
+
  private:
   // With the bound values, assigned_ and list_rows_, this determines the mutations of one WritePlan.
   struct WriteInputs {
@@ -120,14 +149,16 @@ class WriteExecution final : public Execution {
     bool has_added_columns = false;  // See assigns_added_column.
   };
 
-  ResultCoroutine run_attempt() override {
+  absl::Status begin_attempt() {
     if (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial)
-      co_return make_unsupported_error("A write without IF at a serial consistency level");
-    if (work_.is_expired()) co_return make_expiry_error();
-    if (!try_assign_version()) co_return restart_attempt(Restart::kAfterClockWait);
-    if (request_id_ && has_counters()) [[unlikely]] {
-      TIDEMARK_CO_RETURN_IF_ERROR(check_repeatable_version(assigned_, consistency_));
-    }
+      return make_unsupported_error("A write without IF at a serial consistency level");
+    if (work_.is_expired()) return make_expiry_error();
+    if (!try_assign_version()) return restart_attempt(Restart::kAfterClockWait);
+    return request_id_ && has_counters() ? check_repeatable_version(assigned_, consistency_) : absl::OkStatus();
+  }
+
+  ResultCoroutine run_attempt() override {
+    TIDEMARK_CO_RETURN_IF_ERROR(begin_attempt());
     evaluation_.reset();
     TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
     if (needs_reservation()) [[unlikely]] {
@@ -186,10 +217,8 @@ class WriteExecution final : public Execution {
       if (evaluation_ == nullptr) {
         evaluation_ = std::make_unique<Evaluation>(*this);
         co_await work_.run_computation(uses_worker_, [&] { build_mutations(*evaluation_); });
-        const Evaluator& evaluator = evaluation_->evaluator;
-        if (!uses_worker_)
-          work_.charge_cost(static_cast<int64_t>(evaluator.get_work_bytes() / Evaluator::kWorkBytesPerCostUnit));
-        if (evaluator.has_excess_work()) {
+        if (!uses_worker_) charge_evaluation();
+        if (evaluation_->evaluator.has_excess_work()) {
           uses_worker_ = true;
           evaluation_.reset();
           continue;
@@ -210,6 +239,11 @@ class WriteExecution final : public Execution {
         if (get_age() > clock::kMaxWriteAge) co_return describe_timeout(Effect::kNone);
       }
     }
+  }
+
+  void charge_evaluation() {
+    const size_t cost = evaluation_->evaluator.get_work_bytes() / Evaluator::kWorkBytesPerCostUnit;
+    if (cost != 0) work_.charge_cost(static_cast<int64_t>(cost));
   }
 
   // Calls `visit_write(bound, write, inputs)` for each WritePlan of the request.
@@ -518,18 +552,23 @@ class WriteExecution final : public Execution {
     co_return absl::OkStatus();
   }
 
-  // Consumes the mutations. operations_ then ends with result_.
-  absl::Status start_writes() {
+  // Call it just before the mutations are sent.
+  bool try_order_write() {
     const absl::Span<PartitionWrite> partitions = get_partitions();
     absl::InlinedVector<uint64_t, 1> hashes;
     for (const PartitionWrite& partition : partitions)
       hashes.push_back(hash_table_partition(partition.store_name, partition.key));
-    if (!work_.try_order_write(assigned_.version, hashes))
-      return make_timeout_error(std::string(kInvertedWriteMessage));
-    has_intents_ = needs_intents();
-    if (!is_single_partition_) work_.charge_cost(static_cast<int64_t>(partitions.size()));
+    if (!work_.try_order_write(assigned_.version, hashes)) return false;
     if (!partitions.empty() && !evaluation_->has_discarded_write)
       work_.sample_partition(*statements_.front().plan->writes.front().schema, partitions.front().key);
+    return true;
+  }
+
+  // Consumes the mutations. operations_ then ends with result_.
+  absl::Status start_writes() {
+    if (!try_order_write()) return make_timeout_error(std::string(kInvertedWriteMessage));
+    has_intents_ = needs_intents();
+    if (!is_single_partition_) work_.charge_cost(static_cast<int64_t>(get_partitions().size()));
     clock::AssignedVersion admitted = assigned_;
     if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
     if (evaluation_->mutations.is_ordered_by_explicit_timestamps()) admitted.max_visible_micros = 0;
@@ -562,12 +601,17 @@ class WriteExecution final : public Execution {
     context_.database.write_batch(admitted, std::move(parts), make_result_callback(std::nullopt));
   }
 
+  batch::Part finish_guarded_part(PartitionWrite& partition) const {
+    batch::Part part = finish_part(partition, partition.builder, assigned_.version);
+    add_revision_guards(part.mutation, make_revision_guards(partition.store_name));
+    return part;
+  }
+
   void write_mutations(const clock::AssignedVersion& admitted) {
     const std::set<StoreName> skipped_stores = written_stores_;
     for (PartitionWrite& partition : get_partitions()) {
       if (skipped_stores.contains(partition.store_name)) continue;
-      batch::Part part = finish_part(partition, partition.builder, assigned_.version);
-      add_revision_guards(part.mutation, make_revision_guards(partition.store_name));
+      batch::Part part = finish_guarded_part(partition);
       context_.database.write_mutation(admitted, part.shard_id, std::move(part.mutation),
                                        make_result_callback(partition.store_name));
     }
@@ -599,7 +643,7 @@ class WriteExecution final : public Execution {
     const WriteResult result = std::exchange(result_, std::nullopt).value_or(WriteResult{Outcome::kSuccess});
     if (result.outcome == Outcome::kSuccess) {
       release_cells();
-      return QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_};
+      return QueryResult{.body = std::string(kVoidResultBody), .held_bytes = list_bytes_};
     }
     if (result.outcome == Outcome::kFenced) return prepare_repetition();
     if (result.outcome != Outcome::kTimeout) return make_outcome_error(consistency_, result.outcome);
@@ -693,6 +737,17 @@ class WriteExecution final : public Execution {
 std::unique_ptr<Execution> create_write_execution(QueryContext& context, WorkScheduler& work, Consistency consistency,
                                                   bool is_logged) {
   return std::make_unique<WriteExecution>(context, work, consistency, is_logged);
+}
+
+bool try_send_single_write(QueryContext& context, WorkScheduler& work, Consistency consistency, BatchEntry entry,
+                           WriteHandoff hand_off) {
+  return WriteExecution(context, work, consistency, /*is_logged=*/false).try_send_write(std::move(entry), hand_off);
+}
+
+ResultCoroutine resume_single_write(QueryContext& context, WorkScheduler& work, Consistency consistency,
+                                    BatchEntry entry, SentWrite sent, const WriteResult& result) {
+  return WriteExecution::resume_write(std::make_unique<WriteExecution>(context, work, consistency, /*is_logged=*/false),
+                                      std::move(entry), std::move(sent), result);
 }
 
 }  // namespace tidemark::cql

@@ -97,6 +97,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   std::optional<IncrementId> request_id;
   CompiledPointer statement;  // Of a QUERY or EXECUTE, once it is known.
   PreparedId prepared_id{};   // Of an EXECUTE.
+  SentWrite sent_write;       // While a write of QueryEngine::try_send_write awaits its result.
   bool is_sampled = false;    // See HotKeySampler::select_statement.
 
  private:

@@ -13,13 +13,15 @@
 
 namespace tidemark::cql {
 
+struct Footprint;
 struct Tenant;
 
 // A statement that is ready to execute on one event loop. Exactly one of `dml` and `schema_statement` is set.
 struct CompiledStatement {
   std::shared_ptr<Statement> dml;
   std::shared_ptr<const SchemaStatement> schema_statement;
-  std::shared_ptr<Tenant> keyspace_tenant;  // Of the first table; null for other statements.
+  std::shared_ptr<Tenant> keyspace_tenant;     // Of the first table; null for other statements.
+  std::shared_ptr<const Footprint> footprint;  // Set by the first execution.
   StatementProfile profile;
   size_t text_bytes = 0;
   size_t term_count = 0;  // Estimated from the text.

@@ -137,6 +137,11 @@ ResultCoroutine execute_schema_statement(ClientRequest& request, bool may_repeat
   co_return result;
 }
 
+void select_sample(ClientRequest& request) {
+  request.is_sampled =
+      request.statement->keyspace_tenant != nullptr && request.client->loop.hot_key_sampler.select_statement();
+}
+
 // Not a coroutine, so that the decoded message does not enlarge a frame.
 absl::StatusOr<ResultCoroutine> create_dml_execution(ClientRequest& request) {
   StatementMessage message;
@@ -154,7 +159,7 @@ absl::StatusOr<ResultCoroutine> create_dml_execution(ClientRequest& request) {
     options.virtual_rows = std::make_shared<SystemRowProvider>(client.loop.catalog, client.loop.database, request,
                                                                client.role, client.loop.topology);
   }
-  request.is_sampled = statement.keyspace_tenant != nullptr && client.loop.hot_key_sampler.select_statement();
+  select_sample(request);
   return client.loop.engine.execute_statement(request, statement.dml, options);
 }
 
@@ -178,9 +183,59 @@ Coroutine<absl::Status> compile_request(ClientRequest& request) {
 }
 
 void declare_footprint(ClientRequest& request) {
-  Footprint footprint;
-  footprint.add_statement(*request.statement);
-  request.set_footprint(std::move(footprint));
+  CompiledStatement& statement = *request.statement;
+  if (statement.footprint == nullptr) {
+    auto footprint = std::make_shared<Footprint>();
+    footprint->add_statement(statement);
+    statement.footprint = std::move(footprint);
+  }
+  request.set_footprint(*statement.footprint);
+}
+
+// Not a coroutine, for the same reason as create_dml_execution.
+ResultCoroutine resume_sent_write(ClientRequest& request, const replication::WriteResult& result) {
+  StatementMessage message;
+  TIDEMARK_CHECK(decode_statement_message(request.opcode, request.get_body(), message).ok(), "the body has changed");
+  return request.client->loop.engine.resume_write(request, request.statement->dml, message.options,
+                                                  std::move(request.sent_write), result);
+}
+
+Coroutine<> serve_failed_write(RequestPointer request, replication::WriteResult write_result) {
+  absl::StatusOr<QueryResult> result = co_await resume_sent_write(*request, write_result);
+  if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared) {
+    request->get_permit().release_bytes(MemoryUse::kResults);
+    result = co_await refuse_stale_statement(*request, request->prepared_id);
+  }
+  request->send_result(result);
+}
+
+// Takes `request` if it is a small prepared write that QueryEngine::try_send_write accepts. Otherwise serve_request
+// repeats these steps, and reports their errors.
+bool try_send_write(RequestPointer& request) {
+  constexpr size_t kMaxBodyBytes = 4096;  // Bounds the work that may be repeated.
+  if (request->statement == nullptr || !request->may_be_write || request->get_body().size() > kMaxBodyBytes ||
+      request->is_blocked(Stage::kExecution) || request->is_blocked(Stage::kRepetition)) {
+    return false;
+  }
+  ClientState& client = *request->client;
+  const CompiledStatement& statement = *request->statement;
+  StatementMessage message;
+  if (!decode_statement_message(request->opcode, request->get_body(), message).ok() ||
+      has_incomplete_value(*statement.dml, message.options.values)) {
+    return false;
+  }
+  select_sample(*request);
+  return client.loop.engine.try_send_write(*request, statement.dml, message.options, [&request](SentWrite sent) {
+    request->sent_write = std::move(sent);
+    request->retain_body();
+    return Callback<replication::WriteResult>([request = std::move(request)](replication::WriteResult result) mutable {
+      request->prefetch_state();
+      if (result.outcome == replication::Outcome::kSuccess) [[likely]] {
+        return request->send_response(Opcode::kResult, kVoidResultBody);
+      }
+      start_coroutine(serve_failed_write(std::move(request), std::move(result)));
+    });
+  });
 }
 
 // For a QUERY or EXECUTE.
@@ -224,7 +279,6 @@ ResultCoroutine handle_prepare(ClientRequest& request) {
 }
 
 Coroutine<> serve_request(RequestPointer request) {
-  release_superseded_schemas(request->client->loop);
   const Opcode opcode = request->opcode;
   const auto handle_request = opcode == Opcode::kBatch     ? handle_batch
                               : opcode == Opcode::kPrepare ? handle_prepare
@@ -242,6 +296,7 @@ void submit_with_current_role(const RequestPointer& request) {
       if (const CompiledPointer* statement = find_prepared_statement(client, *id)) request->set_statement(*statement);
     }
   }
+  if (request->statement != nullptr && request->may_be_write) declare_footprint(*request);
   request->tenant = request->statement != nullptr ? client.select_tenant(request->statement.get())
                                                   : preview_tenant(client, request->opcode, request->get_body());
   client.loop.tenant_scheduler.submit_request(request);
@@ -269,7 +324,9 @@ void submit_statement_request(const RequestPointer& request) {
 }
 
 void run_statement_request(ScheduledPointer scheduled) {
-  start_coroutine(serve_request(std::static_pointer_cast<ClientRequest>(std::move(scheduled))));
+  RequestPointer request = std::static_pointer_cast<ClientRequest>(std::move(scheduled));
+  release_superseded_schemas(request->client->loop);
+  if (!try_send_write(request)) start_coroutine(serve_request(std::move(request)));
 }
 
 }  // namespace tidemark::cql

@@ -159,6 +159,10 @@ absl::Status refuse_incomplete_value(ClientState& client, const Type& type, cons
 
 }  // namespace
 
+bool has_incomplete_value(const Statement& statement, absl::Span<const Value> values) {
+  return find_incomplete_type(statement, values) != nullptr;
+}
+
 absl::Status check_bound_user_types(ClientState& client, std::optional<PreparedId> id,
                                     const std::shared_ptr<Statement>& statement, const QueryOptions& options) {
   absl::Span<const Value> values = options.values;
@@ -167,7 +171,7 @@ absl::Status check_bound_user_types(ClientState& client, std::optional<PreparedI
     TIDEMARK_RETURN_IF_ERROR(order_named_values(*statement, options, named_values));
     values = named_values;
   }
-  if (find_incomplete_type(*statement, values) == nullptr) [[likely]] {
+  if (!has_incomplete_value(*statement, values)) [[likely]] {
     return absl::OkStatus();
   }
   return check_batch_user_types(client, {{statement, values}}, [id](size_t /*index*/) { return id; });

@@ -54,7 +54,10 @@ absl::Status make_schema_race_error();
 absl::Status check_bound_user_types(ClientState& client, std::optional<PreparedId> id,
                                     const std::shared_ptr<Statement>& statement, const QueryOptions& options);
 
-// The same for the entries of a batch.
+// Whether check_bound_user_types refuses these positional `values`. Changes no state.
+bool has_incomplete_value(const Statement& statement, absl::Span<const Value> values);
+
+// As check_bound_user_types, for the entries of a batch.
 absl::Status check_batch_user_types(ClientState& client, absl::Span<const BatchEntry> entries,
                                     absl::FunctionRef<std::optional<PreparedId>(size_t index)> find_entry_id);
 

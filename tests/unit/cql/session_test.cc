@@ -65,6 +65,40 @@ TEST_F(SessionTest, UnansweredWriteDelaysOnlyTheDefaultTtlChangeAndLaterWritesOf
   EXPECT_EQ(await_frames(get_session()).size(), 4);
 }
 
+TEST_F(SessionTest, PreparedWriteContinuesAfterItsFirstResult) {
+  using replication::Effect;
+  using replication::Outcome;
+  std::string text;
+  append_value(text, {"INSERT INTO heavy.items (id, name) VALUES (?, 'a')"});
+  const std::string id = run_request(get_session(), Opcode::kPrepare, text).body.substr(sizeof(int32_t), 18);
+  const auto execute_insert = [&](int32_t key, const replication::WriteResult& first_result) {
+    std::string body = id + std::string("\0\1\1\0\1", 5);
+    append_value(body, {encode_number(key)});
+    std::string frame = encode_request(0, Opcode::kExecute, body);
+    database.holds_writes = true;
+    get_session().receive_bytes(frame);
+    std::ranges::fill(frame, '\xff');
+    database.holds_writes = false;
+    std::exchange(database.held_writes, {}).at(0)(first_result);
+    return await_frames(get_session()).at(0);
+  };
+  const auto has_row = [&](int32_t key) {
+    const std::string query = encode_query_body(fmt::format("SELECT name FROM heavy.items WHERE id = {}", key));
+    return run_request(get_session(), Opcode::kQuery, query).body.ends_with(std::string("\0\0\0\1a", 5));
+  };
+  EXPECT_EQ(execute_insert(1, {Outcome::kSuccess}).body, encode_number(int32_t{1}));
+  EXPECT_EQ(execute_insert(1, {Outcome::kTimeout}).get_error_code(), ErrorCode::kWriteTimeout);
+  EXPECT_EQ(execute_insert(1, {Outcome::kUnavailable}).get_error_code(), ErrorCode::kUnavailable);
+  EXPECT_FALSE(has_row(1));
+  EXPECT_EQ(execute_insert(2, {Outcome::kFenced}).opcode, Opcode::kResult);
+  EXPECT_TRUE(has_row(2));
+  EXPECT_EQ(execute_insert(3, {Outcome::kFenced, Effect::kUnknown}).opcode, Opcode::kResult);
+  EXPECT_TRUE(has_row(3));
+  // The first attempt may have taken effect, so the driver must not retry.
+  database.forced_results = {{Outcome::kUnavailable}};
+  EXPECT_EQ(execute_insert(4, {Outcome::kFenced, Effect::kUnknown}).get_error_code(), ErrorCode::kWriteTimeout);
+}
+
 TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   node_load.lag = 1s;
   get_session().receive_bytes(encode_inserts("heavy", 5000));
