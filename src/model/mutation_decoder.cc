@@ -40,36 +40,37 @@ struct DecodingBuffers {
   std::string record;
 };
 
-void add_changed_record(ChangedCells& changed, RecordKind kind, std::string_view clustering_key, bool is_deleted,
-                        std::span<const Cell> cells) {
-  const bool is_row = kind != RecordKind::kPartitionTombstones;
-  const uint32_t row_hash = is_row ? static_cast<uint32_t>(compute_token(clustering_key)) | 1 : ChangedCells::kAnyRow;
-  changed.row_hash = changed.column_mask == 0 || changed.row_hash == row_hash ? row_hash : ChangedCells::kAnyRow;
-  if (is_deleted || !is_row) changed.column_mask = UINT32_MAX;
-  for (const Cell& cell : cells) changed.column_mask |= uint32_t{1} << cell.attribute_id % 32;
-}
+enum class DecodingMode : uint8_t { kCheck, kSummarize, kExpand };
 
+bool is_valid_attachment(std::string_view attachment);
+
+// Only kExpand keeps the cells, so the other modes allocate nothing.
+template <DecodingMode kMode>
 class MutationDecoder {
  public:
-  // Without `consume_record` and `summary`, it only checks the mutation.
-  MutationDecoder(std::string_view mutation, const RecordConsumer* consume_record, StoreFormat min_format,
-                  DecodingBuffers& buffers, MutationSummary* summary = nullptr)
+  // kExpand requires `consume_record` and `buffers`.
+  explicit MutationDecoder(std::string_view mutation, const RecordConsumer* consume_record = nullptr,
+                           StoreFormat min_format = kPlainStoreFormat, DecodingBuffers* buffers = nullptr)
       : reader_(mutation),
         header_(read_header(reader_)),
         format_(std::clamp(header_.store_name.format, min_format, kCompactStoreFormat)),
         consume_record_(consume_record),
-        buffers_(buffers),
-        summary_(summary) {}
+        buffers_(buffers) {}
+
+  [[nodiscard]] const MutationHeader& get_header() const { return header_; }
+  [[nodiscard]] const MutationSummary& get_summary() const { return summary_; }
 
   bool decode_operations() {
     if (header_.store_name.table_id == 0 || !is_supported_store_format(header_.store_name.format)) return false;
-    buffers_.cells.clear();
+    if constexpr (kIsExpanding) buffers_->cells.clear();
     while (!reader_.is_at_end()) decode_operation(static_cast<MutationOperation>(reader_.read_fixed<uint8_t>()));
     finish_version();
     return reader_.is_ok();
   }
 
  private:
+  static constexpr bool kIsExpanding = kMode == DecodingMode::kExpand;
+
   // Returns the version with which a change at `version` is stored.
   [[nodiscard]] Version get_stored_version(const Version& version, bool is_tombstone) const {
     return timestamp_micros_ ? make_explicit_version(*timestamp_micros_, is_tombstone) : version;
@@ -85,22 +86,16 @@ class MutationDecoder {
   // The same for timestamp_micros_.
   void finish_timestamp() {
     finish_row();
-    if (deletes_partition_ || !range_tombstones_.empty()) {
+    if (deletes_partition_ || deletes_range_) {
       emit_record(RecordKind::kPartitionTombstones, {},
-                  deletes_partition_ ? get_stored_version(header_.version, /*is_tombstone=*/true) : Version{},
-                  range_tombstones_);
+                  deletes_partition_ ? get_stored_version(header_.version, /*is_tombstone=*/true) : Version{});
     }
-    has_row_ = deletes_partition_ = false;
+    has_row_ = deletes_partition_ = deletes_range_ = false;
     range_tombstones_.clear();
   }
 
   void check_attachment() {
-    DecodingBuffers buffers;
-    MutationDecoder attachment(reader_.read_sized(), nullptr, format_, buffers);
-    if (is_system_store(header_.store_name) || !is_system_store(attachment.header_.store_name) ||
-        !attachment.decode_operations()) {
-      reader_.set_failed();
-    }
+    if (is_system_store(header_.store_name) || !is_valid_attachment(reader_.read_sized())) reader_.set_failed();
   }
 
   void decode_operation(MutationOperation operation) {
@@ -158,7 +153,14 @@ class MutationDecoder {
       deletes_row_ = true;
       return;
     }
-    Cell& cell = buffers_.cells.emplace_back();
+    if constexpr (kIsExpanding) return decode_cell(operation, buffers_->cells.emplace_back());
+    Cell cell;
+    decode_cell(operation, cell);
+    row_column_mask_ |= uint32_t{1} << cell.attribute_id % 32;
+    summary_.cells.commutes &= cell.is_element && !cell.is_tombstone;
+  }
+
+  void decode_cell(MutationOperation operation, Cell& cell) {
     cell.version = get_stored_version(
         row_version_, operation == MutationOperation::kDeleteCell || operation == MutationOperation::kDeleteElement);
     if (operation == MutationOperation::kSetRowMarker) {
@@ -185,8 +187,9 @@ class MutationDecoder {
       case MutationOperation::kAppendListElement:
       case MutationOperation::kPrependListElement:
         cell.is_element = true;
-        cell.element_key = make_list_key(operation == MutationOperation::kAppendListElement);
-        if (summary_ != nullptr) summary_->has_list_addition = true;
+        if constexpr (kIsExpanding)
+          cell.element_key = make_list_key(operation == MutationOperation::kAppendListElement);
+        summary_.has_list_addition = true;
         break;
       default:
         return reader_.set_failed();
@@ -222,8 +225,12 @@ class MutationDecoder {
 
   void decode_range_tombstone() {
     const std::string_view start = reader_.read_sized();
+    const std::string_view end = reader_.read_sized();
+    deletes_range_ = true;
+    summary_.cells.commutes = false;
+    if constexpr (!kIsExpanding) return;
     std::string& key = element_keys_.emplace_front();
-    append_range_tombstone_key(key, start, reader_.read_sized());
+    append_range_tombstone_key(key, start, end);
     range_tombstones_.push_back({.attribute_id = kRangeTombstoneId,
                                  .is_element = true,
                                  .is_tombstone = true,
@@ -242,25 +249,31 @@ class MutationDecoder {
   void finish_row() {
     if (!has_row_) return;
     emit_record(row_kind_, clustering_key_,
-                deletes_row_ ? get_stored_version(row_version_, /*is_tombstone=*/true) : Version{}, buffers_.cells);
-    buffers_.cells.clear();
+                deletes_row_ ? get_stored_version(row_version_, /*is_tombstone=*/true) : Version{});
+    if constexpr (kIsExpanding) buffers_->cells.clear();
     deletes_row_ = false;
+    row_column_mask_ = 0;
   }
 
-  void emit_record(RecordKind kind, std::string_view clustering_key, const Version& delete_version,
-                   std::span<Cell> cells) {
-    if (summary_ != nullptr) {
-      add_changed_record(summary_->cells, kind, clustering_key, delete_version != Version{}, cells);
-      summary_->cells.commutes &=
-          is_counter_store(header_.store_name) && delete_version == Version{} &&
-          std::ranges::none_of(cells, [](const Cell& cell) { return cell.is_tombstone || !cell.is_element; });
-      const Version& version = kind == RecordKind::kPartitionTombstones ? header_.version : row_version_;
-      summary_->has_other_versions |= timestamp_micros_ || version.clock_micros != header_micros_;
-    }
-    if (!reader_.is_ok() || consume_record_ == nullptr) return;
-    buffers_.record.clear();
-    append_record(buffers_.record, format_, delete_version, cells);
-    if (!buffers_.record.empty()) (*consume_record_)(kind, clustering_key, buffers_.record);
+  void emit_record(RecordKind kind, std::string_view clustering_key, const Version& delete_version) {
+    if constexpr (kMode == DecodingMode::kSummarize)
+      summarize_record(kind, clustering_key, delete_version != Version{});
+    if (!kIsExpanding || !reader_.is_ok()) return;
+    buffers_->record.clear();
+    append_record(buffers_->record, format_, delete_version,
+                  kind == RecordKind::kPartitionTombstones ? range_tombstones_ : buffers_->cells);
+    if (!buffers_->record.empty()) (*consume_record_)(kind, clustering_key, buffers_->record);
+  }
+
+  void summarize_record(RecordKind kind, std::string_view clustering_key, bool is_deleted) {
+    const bool is_row = kind != RecordKind::kPartitionTombstones;
+    const uint32_t row_hash = is_row ? static_cast<uint32_t>(compute_token(clustering_key)) | 1 : ChangedCells::kAnyRow;
+    ChangedCells& changed = summary_.cells;
+    changed.row_hash = changed.column_mask == 0 || changed.row_hash == row_hash ? row_hash : ChangedCells::kAnyRow;
+    changed.column_mask |= is_deleted || !is_row ? UINT32_MAX : row_column_mask_;
+    changed.commutes &= is_counter_store(header_.store_name) && !is_deleted;
+    const ClockMicros version_micros = is_row ? row_version_.clock_micros : header_.version.clock_micros;
+    summary_.has_other_versions |= timestamp_micros_ || version_micros != header_micros_;
   }
 
   ByteReader reader_;
@@ -268,12 +281,13 @@ class MutationDecoder {
   const ClockMicros header_micros_ = header_.version.clock_micros;
   StoreFormat format_;
   const RecordConsumer* consume_record_;
-  DecodingBuffers& buffers_;
-  MutationSummary* summary_;
+  DecodingBuffers* buffers_;
+  MutationSummary summary_{.cells = {.commutes = true}};
 
   std::optional<ClockMicros> timestamp_micros_;  // The explicit one of the current changes.
   std::optional<ClockMicros> ttl_start_micros_;
   bool deletes_partition_ = false;
+  bool deletes_range_ = false;
   std::vector<Cell> range_tombstones_;
   std::forward_list<std::string> element_keys_;  // Owns the keys that the mutation does not contain.
   uint32_t list_element_count_ = 0;
@@ -283,15 +297,12 @@ class MutationDecoder {
   RecordKind row_kind_ = RecordKind::kRow;
   std::string_view clustering_key_;
   Version row_version_;
+  uint32_t row_column_mask_ = 0;
 };
 
-bool decode_mutation(std::string_view mutation, const RecordConsumer* consume_record, StoreFormat min_format,
-                     MutationSummary* summary = nullptr) {
-  thread_local DecodingBuffers retained_buffers;
-  DecodingBuffers temporary_buffers;
-  return MutationDecoder(mutation, consume_record, min_format,
-                         mutation.size() > kMaxRetainedBytes ? temporary_buffers : retained_buffers, summary)
-      .decode_operations();
+[[gnu::noinline]] bool is_valid_attachment(std::string_view attachment) {
+  MutationDecoder<DecodingMode::kCheck> decoder(attachment);
+  return is_system_store(decoder.get_header().store_name) && decoder.decode_operations();
 }
 
 }  // namespace
@@ -312,17 +323,23 @@ std::optional<StoreName> get_fenced_store(const MutationHeader& header) {
 }
 
 bool expand_mutation(std::string_view mutation, RecordConsumer consume_record, StoreFormat min_format) {
-  return decode_mutation(mutation, &consume_record, min_format);
+  thread_local DecodingBuffers retained_buffers;
+  DecodingBuffers temporary_buffers;
+  return MutationDecoder<DecodingMode::kExpand>(
+             mutation, &consume_record, min_format,
+             mutation.size() > kMaxRetainedBytes ? &temporary_buffers : &retained_buffers)
+      .decode_operations();
 }
 
-bool is_well_formed_mutation(std::string_view mutation) {
-  return decode_mutation(mutation, nullptr, kPlainStoreFormat);
+// Both are flattened, which keeps the reader in registers and removes what the mode does not use.
+[[gnu::flatten]] bool is_well_formed_mutation(std::string_view mutation) {
+  return MutationDecoder<DecodingMode::kCheck>(mutation).decode_operations();
 }
 
-MutationSummary summarize_mutation(std::string_view mutation) {
-  MutationSummary summary{.cells = {.commutes = true}};
-  decode_mutation(mutation, nullptr, kPlainStoreFormat, &summary);
-  return summary;
+[[gnu::flatten]] MutationSummary summarize_mutation(std::string_view mutation) {
+  MutationDecoder<DecodingMode::kSummarize> decoder(mutation);
+  decoder.decode_operations();
+  return decoder.get_summary();
 }
 
 absl::Status validate_mutation(std::string_view mutation) {
