@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
 // For a record's header and the disk marks, which must not make a large batch move.
 constexpr size_t kSpareBytes = 128;
+constexpr size_t kPrefetchDistanceBytes = 512;
+constexpr size_t kMaxSpareBatchCount = 2;
 
 size_t get_field_size(uint64_t number) { return (std::bit_width(number | 1) + 6) / 7; }
 size_t get_field_size(std::string_view bytes) { return get_field_size(bytes.size()) + bytes.size(); }
@@ -27,7 +29,7 @@ Entry decode_logged_entry(std::string_view body, LogPosition position) {
 }
 
 void LogWriter::append_record(const ShardRecord& record, Completion on_durable, Duration max_delay) {
-  reserve_bytes(record.body.size());
+  prepare_record(record.body.size());
   encode_value(open_batch_.data, record);
   if (EntryId entry_id; is_entry_record(record.type) && decode_body(record.body, entry_id))
     encode_value(open_batch_.index, IndexedEntry{record.shard_id, entry_id});
@@ -38,16 +40,20 @@ void LogWriter::append_record(RecordType type, ShardId shard_id, const Entry& en
                               Duration max_delay) {
   const size_t body_bytes =
       std::apply([](const auto&... fields) { return (get_field_size(fields) + ...); }, entry.tie_fields());
-  reserve_bytes(body_bytes);
+  prepare_record(body_bytes);
   encode_value(open_batch_.data, type, shard_id, body_bytes, entry);
   encode_value(open_batch_.index, IndexedEntry{shard_id, {entry.stream, entry.sequence}});
   finish_record(std::move(on_durable), max_delay);
 }
 
-void LogWriter::reserve_bytes(size_t body_bytes) {
+void LogWriter::prepare_record(size_t body_bytes) {
   std::string& data = open_batch_.data;
   if (const size_t size_bytes = data.size() + body_bytes + kSpareBytes; size_bytes > data.capacity())
     data.reserve(size_bytes);
+  // A store that misses the cache stalls the next load of a value that was just stored in pieces.
+  prefetch_bytes(data.data() + data.size() + kPrefetchDistanceBytes, std::min(body_bytes, kPrefetchDistanceBytes));
+  prefetch_bytes(open_batch_.index.data() + open_batch_.index.size() + kCacheLineBytes, 1);
+  prefetch_bytes(open_batch_.completions.data() + open_batch_.completions.size() + 2, 1);
 }
 
 void LogWriter::finish_record(Completion on_durable, Duration max_delay) {
@@ -80,14 +86,18 @@ void LogWriter::submit_batch() {
   unlogged_disk_ids_.clear();
   open_batch_.min_position = log_.get_end_position();
   Batch& batch = submitted_batches_.emplace_back(std::exchange(open_batch_, {}));
+  if (!spare_batches_.empty()) {
+    open_batch_ = std::move(spare_batches_.back());
+    spare_batches_.pop_back();
+  }
   open_batch_.data.reserve(std::min(batch.data.size(), kMaxBatchBytes) + kSpareBytes);
   open_batch_.completions.reserve(batch.completions.size());
   open_batch_.index.reserve(batch.index.size());
   log_.append_batch(std::move(batch.data), std::move(batch.index), batch.max_delay,
-                    [this](LogPosition position, const std::string& data) { complete_batch(position, data); });
+                    [this](LogPosition position, std::string data) { complete_batch(position, std::move(data)); });
 }
 
-void LogWriter::complete_batch(LogPosition position, std::string_view data) {
+void LogWriter::complete_batch(LogPosition position, std::string data) {
   disk_evidence_.record_position(position + 1);
   Batch& batch = submitted_batches_.front();
   ByteReader reader(data);
@@ -103,6 +113,11 @@ void LogWriter::complete_batch(LogPosition position, std::string_view data) {
     completion(position, body);
   }
   std::vector<Task> final_tasks = std::move(batch.final_tasks);
+  if (spare_batches_.size() < kMaxSpareBatchCount && data.capacity() <= 2 * kMaxBatchBytes) {
+    data.clear();
+    batch.completions.clear();
+    spare_batches_.push_back({.data = std::move(data), .completions = std::move(batch.completions)});
+  }
   submitted_batches_.pop_front();
   for (Task& task : final_tasks) task();
 }

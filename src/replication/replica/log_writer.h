@@ -135,10 +135,10 @@ class LogWriter {
     bool is_logged = true;
   };
 
-  void reserve_bytes(size_t body_bytes);
+  void prepare_record(size_t body_bytes);
   void finish_record(Completion on_durable, Duration max_delay);
   void submit_batch();
-  void complete_batch(LogPosition position, std::string_view data);
+  void complete_batch(LogPosition position, std::string data);
 
   Scheduler& scheduler_;
   Log& log_;
@@ -147,6 +147,7 @@ class LogWriter {
   Batch open_batch_;
   bool is_atomic_ = false;
   std::deque<Batch> submitted_batches_;
+  std::vector<Batch> spare_batches_;  // Empty ones, whose buffers are still mapped and probably cached.
   std::string body_buffer_;
   std::map<uint64_t, PeerDisk> disk_marks_;
   std::vector<uint64_t> unlogged_disk_ids_;
