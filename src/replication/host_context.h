@@ -6,9 +6,11 @@
 #include <string>
 
 #include "base/delay_window.h"
+#include "replication/coarse_clock.h"
 #include "replication/compression.h"
 #include "replication/coordinator/home_monitor.h"
 #include "replication/coordinator/latency_estimate.h"
+#include "replication/deferred_batch.h"
 #include "replication/environment.h"
 #include "replication/lazy_outbox.h"
 #include "replication/lease/lease_demand.h"
@@ -36,6 +38,11 @@ struct DeliveryProgress {
 struct OverloadPeriod {
   MonotonicTime start_time;
   MonotonicTime end_time;
+};
+
+struct StreamId {
+  ShardId shard_id;
+  RegionIndex stream;
 };
 
 // What all parts of one ShardHost share.
@@ -114,6 +121,9 @@ struct HostContext : Environment {
 
   LogWriter log_writer;
   RequestId next_id;
+  CoarseClock coarse_clock{*this};
+  // These name a replica by its shard, because it may be replaced before they run.
+  DeferredBatch<StreamId> due_acknowledgements{scheduler};
   RelayTransport relay_transport{*this};
   LazyOutbox lazy_outbox{scheduler, relay_transport};
   std::string message_buffer;

@@ -40,8 +40,12 @@ class LoopShardHost final : public ShardHost {
       update_assignment(shard_id, assignment);
     }
     context_.log_writer.prefetch_entry = [this](ShardId shard_id, RegionIndex stream) {
-      const Replica& replica = *context_.replica_owners[to_underlying(shard_id)];
+      const Replica& replica = get_replica(shard_id);
       stream == context_.region ? replica.prefetch_origin(stream) : replica.prefetch_follower(stream);
+    };
+    context_.due_acknowledgements.handle_items = [this](std::span<const StreamId> stream_ids) {
+      const ClockMicros clock_micros = context_.read_clock().value_or(0);
+      for (const auto [shard_id, stream] : stream_ids) get_replica(shard_id).send_acknowledgement(stream, clock_micros);
     };
   }
 
@@ -162,6 +166,8 @@ class LoopShardHost final : public ShardHost {
   }
 
  private:
+  Replica& get_replica(ShardId shard_id) { return *context_.replica_owners[to_underlying(shard_id)]; }
+
   void unpack_message(NodeId sender_id, ShardId shard_id, std::string_view message) {
     if (!message.starts_with(static_cast<char>(MessageType::kCompressed))) {
       dispatch_message(sender_id, shard_id, message);

@@ -123,16 +123,16 @@ void Follower::send_reply(const Requester& requester, WriteState state, Sequence
 }
 
 void Follower::defer_acknowledgement() {
-  if (std::exchange(is_acknowledgement_deferred_, true)) return;
-  context_.scheduler.defer_task(state_.lifetime.guard_callback([this] {
-    is_acknowledgement_deferred_ = false;
-    if (!state_.peers[origin_region_].is_verified) return;
-    context_.send_message(state_.peers.get_holder(origin_region_).node_id, state_.shard_id,
-                          MessageType::kAcknowledgement,
-                          AcknowledgementMessage{state_.make_header(origin_region_), durable_through_,
-                                                 std::exchange(has_gap_, false), context_.read_clock().value_or(0),
-                                                 fenced_sequences_, state_.streams.get_ballot_micros()});
-  }));
+  if (!std::exchange(is_acknowledgement_deferred_, true))
+    context_.due_acknowledgements.add_item({state_.shard_id, origin_region_});
+}
+
+void Follower::send_acknowledgement(ClockMicros clock_micros) {
+  if (!std::exchange(is_acknowledgement_deferred_, false) || !state_.peers[origin_region_].is_verified) return;
+  context_.send_message(
+      state_.peers.get_holder(origin_region_).node_id, state_.shard_id, MessageType::kAcknowledgement,
+      AcknowledgementMessage{state_.make_header(origin_region_), durable_through_, std::exchange(has_gap_, false),
+                             clock_micros, fenced_sequences_, state_.streams.get_ballot_micros()});
 }
 
 }  // namespace tidemark::replication

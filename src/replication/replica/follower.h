@@ -19,7 +19,8 @@ class Follower {
   void handle_early_append(const EarlyAppendMessage& early);
   void handle_confirmation(Sequence sequence);
 
-  // Whether an accepted entry is not durable yet, and is therefore missing from the `logged` vector.
+  // For HostContext::due_acknowledgements. `clock_micros` was read after the latest entry's arrival.
+  void send_acknowledgement(ClockMicros clock_micros);
 
  private:
   [[nodiscard]] bool check_append(const AppendMessage& append);

@@ -35,7 +35,7 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, 
   }
   pending.mutation = request.mutation;
   if (!is_batch_part && request.version_micros != 0) {
-    pending.version_time = context_.scheduler.get_time() +
+    pending.version_time = context_.coarse_clock.get_time() +
                            std::chrono::microseconds(static_cast<int64_t>(request.version_micros - *now_micros));
   }
   append_entry(std::move(pending), *now_micros);
@@ -92,7 +92,7 @@ void Origin::remove_pending_bytes(std::string_view mutation) {
 void Origin::log_entry(PendingEntry pending) {
   add_pending_bytes(pending.mutation);
   pending.append_pending_bytes = context_.pending_bytes;
-  pending.append_time = context_.scheduler.get_time();
+  pending.append_time = context_.coarse_clock.get_time();
   const Duration interval = pending.append_time - std::exchange(context_.last_append_time, pending.append_time);
   context_.append_interval.add_sample(std::min(interval, kTimerGrid));
   unsynced_bytes_ += pending.mutation.size() + kPendingOverheadBytes;
@@ -145,7 +145,7 @@ void Origin::commit_entries() {
     const bool is_fenced = state_.streams.apply_entry(make_entry(pending)) == ApplyResult::kFenced || pending.is_fenced;
     if (pending.requester.node_id != NodeId{}) {
       answer_write(pending, is_fenced ? WriteState::kFenced : WriteState::kCommitted, pending.peer_clock_micros);
-      const MonotonicTime now = context_.scheduler.get_time();
+      const MonotonicTime now = context_.coarse_clock.get_time();
       // A longer time measures an outage, after which lost entries must be resent quickly.
       if (const Duration latency = now - pending.send_time; latency < context_.options.request_timeout) {
         context_.commit_latency.add_sample(std::min(latency, kMaxResendTimeout));

@@ -50,10 +50,10 @@ void Origin::send_new_entries() {
       if (!can_send_early(pending)) return;
       sent_early_through_ = pending.sequence;
     }
-    pending.send_time = context_.scheduler.get_time();
+    pending.send_time = context_.coarse_clock.get_time();
     for (const RegionIndex region : get_other_regions(context_.region)) send_entry(pending, region);
     if (pending.reply_mode >= ReplyMode::kAcceptance) send_reply(pending, WriteState::kAccepted, 0);
-    schedule_resend_check(get_resend_timeout());
+    if (!is_resend_check_scheduled_) schedule_resend_check(get_resend_timeout());
   }
 }
 
@@ -77,13 +77,13 @@ void Origin::handle_acknowledgement(const AcknowledgementMessage& acknowledgemen
   const RegionIndex region = acknowledgement.header.region;
   if (sent_count_ > 0 && acknowledgement.through >= pending_.front().sequence) {
     context_.delivery_progress[state_.peers.get_holder(region).node_id] = {get_last_send_time(region),
-                                                                           context_.scheduler.get_time()};
+                                                                           context_.coarse_clock.get_time()};
   }
   record_acknowledgement(acknowledgement);
   const size_t pending_count = pending_.size();
   commit_entries();
   if (pending_.size() < pending_count && is_farther_peer(round_trips_, acknowledgement.header.region)) {
-    context_.far_commit_time = context_.scheduler.get_time();
+    context_.far_commit_time = context_.coarse_clock.get_time();
   }
   if (!acknowledgement.has_gap) return;
   // The entries that were in flight behind the gap are refused too; one resend per round trip serves them all.

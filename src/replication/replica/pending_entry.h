@@ -29,7 +29,10 @@ struct PendingEntry {
   MonotonicTime append_time;
   size_t append_pending_bytes = 0;  // HostContext::pending_bytes at append_time.
 
-  [[nodiscard]] bool is_committed() const { return synced_regions.count() >= 2; }
+  [[nodiscard]] bool is_committed() const {
+    const uint64_t bits = synced_regions.to_ulong();
+    return (bits & (bits - 1)) != 0;  // At least two. count() calls a library function.
+  }
 };
 
 }  // namespace tidemark::replication

@@ -35,6 +35,9 @@ class Replica {
 
   void handle_local_read(const ReadRequestMessage& read) { read_server_.handle_read(state_.context.node_id, read); }
   void handle_message(NodeId sender_id, MessageType type, std::string_view body);
+  void send_acknowledgement(RegionIndex stream, ClockMicros clock_micros) {
+    followers_[stream].send_acknowledgement(clock_micros);
+  }
 
   // Prefetch what an entry of the own stream, or of a peer's, uses. A loop owns too many replicas for its cache, and
   // rarely handles two messages for one in a row. Neither reads the replica.
