@@ -109,6 +109,7 @@ class Synchronizer final : public ClockSynchronizer {
     request.set_is_relayed(true);
     for (const NodeId relay_id : relay_ids) send_message(relay_id, message);
     publish_status();
+    if (!is_confirming_) schedule_confirmation();
   }
 
   void handle_message(NodeId sender_id, std::string_view bytes) override {
@@ -123,6 +124,7 @@ class Synchronizer final : public ClockSynchronizer {
       return send_message(sender_id, answer);
     }
     const ClockReply& reply = message.reply();
+    if (reply.request().boot_nonce() == get_confirmation_nonce()) return record_confirmation(reply, now);
     if (reply.request().boot_nonce() != boot_nonce_) return;
     adopt_servers(reply.time_servers());
     adopt_schedule(reply.schedule());
@@ -134,10 +136,50 @@ class Synchronizer final : public ClockSynchronizer {
       server_monitor_.reset_timeouts(sender_id);
     }
     publish_bounds(now);
-    if (get_lease_end(reply) > now) environment_.clock.record_poll(get_origin_time(reply), reply.time_micros());
+    if (get_lease_end(reply) <= now) return;
+    environment_.clock.record_poll(get_origin_time(reply), reply.time_micros());
+    if (!first_responder_ || get_origin_time(reply) > first_responder_->poll_time)
+      first_responder_ = {sender_id, reply.request().is_relayed(), get_origin_time(reply)};
   }
 
  private:
+  struct Responder {
+    NodeId node_id{};
+    bool is_relayed = false;
+    MonotonicTime poll_time;
+  };
+
+  // Marks the confirmation polls. Their replies are no samples, and do not count for the monitoring of their senders.
+  [[nodiscard]] uint64_t get_confirmation_nonce() const { return ~boot_nonce_; }
+
+  void schedule_confirmation() {
+    is_confirming_ = environment_.clock.take_confirmation_credit();
+    if (is_confirming_) environment_.scheduler.schedule_task(kConfirmationInterval, [this] { send_confirmation(); });
+  }
+
+  void send_confirmation() {
+    schedule_confirmation();
+    if (!first_responder_) return;
+    ClockMessage message;
+    ClockRequest& request = *message.mutable_request();
+    request.set_origin_time(environment_.clock.get_hardware_time().time_since_epoch().count());
+    request.set_boot_nonce(get_confirmation_nonce());
+    request.set_is_relayed(first_responder_->is_relayed);
+    request.set_epoch(servers_.epoch());
+    request.set_schedule_revision(schedule_.revision());
+    send_message(first_responder_->node_id, message);
+  }
+
+  // Records the upper bound of the answer: unlike a sample, it does not correct the bounds, so a relay's lower bound
+  // would hide a stop. Ignores an answer that is too slow to confirm a write, since it would replace an earlier one.
+  void record_confirmation(const ClockReply& reply, MonotonicTime now) {
+    VersionClock& clock = environment_.clock;
+    const MonotonicTime poll_time = get_origin_time(reply);
+    const ClockMicros latest_micros = reply.time_micros() + reply.step_micros();
+    const ClockMicros max_micros = clock.get_bounds().get_latest(poll_time + clock.get_version_lead() / 2);
+    if (get_lease_end(reply) > now && latest_micros <= max_micros) clock.record_poll(poll_time, latest_micros);
+  }
+
   [[nodiscard]] bool is_ready() const {
     const VersionClock& clock = environment_.clock;
     return clock.get_uncertainty() && clock.read_clock() &&
@@ -471,6 +513,8 @@ class Synchronizer final : public ClockSynchronizer {
   bool may_coordinate_ = false;
   MonotonicTime direct_poll_end_time_;
   MonotonicTime next_fallback_poll_time_;
+  std::optional<Responder> first_responder_;  // Of the latest regular poll that another node has answered with a lease.
+  bool is_confirming_ = false;                // send_confirmation is scheduled.
   ClockFile file_{environment_};
   bool is_writing_limit_ = false;
   TimeServer time_server_;

@@ -18,6 +18,10 @@ inline constexpr Duration kPollInterval = 200ms;
 // While a node's clock starts, or a time server waits for the next epoch of a change, but for kFastPollPeriod at most.
 inline constexpr Duration kFastPollInterval = 50ms;
 inline constexpr Duration kFastPollPeriod = 5000ms;
+// While writes take longer than the version lead, a node also polls one peer this often. A poll that followed a write's
+// arrival has then been answered by its commit. Each such write permits one poll, up to this many in advance.
+inline constexpr Duration kConfirmationInterval = 15ms;
+inline constexpr int kMaxConfirmationCredit = 600;
 // In a small cluster, a node polls the time servers themselves for this long after it last assigned a version or lacked
 // relayed bounds, which saves a local round trip of uncertainty.
 inline constexpr Duration kDirectPollPeriod = 10'000ms;

@@ -119,6 +119,16 @@ ClockReference VersionClock::read_reference() const {
   return reference;
 }
 
+void VersionClock::report_slow_write() {
+  if (confirmation_credit_.load(std::memory_order_relaxed) < kMaxConfirmationCredit) ++confirmation_credit_;
+}
+
+bool VersionClock::take_confirmation_credit() {
+  if (confirmation_credit_.load(std::memory_order_relaxed) == 0) return false;
+  --confirmation_credit_;
+  return true;
+}
+
 void VersionClock::report_timestamp_age(Duration age) {
   if (std::chrono::abs(age) > kMaxTimelyAge) {
     large_age_.store(age, std::memory_order_relaxed);
@@ -328,6 +338,7 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
   // A delayed answer hides a stop as long as that delay. The version lead covers a stop up to its own length.
   const ClockMicros max_micros = std::max(assigned.version.clock_micros,
                                           assigned.arrival_micros + get_min_advance_micros(clock_.get_version_lead()));
+  if (replica_clock_micros > max_micros) clock_.report_slow_write();
   const bool awaits_poll = (assigned.is_suspect || replica_clock_micros > max_micros) &&
                            !clock_.is_upper_bound_confirmed(assigned.assignment_time, max_micros);
   if (awaits_poll && now - assigned.assignment_time > kMaxWriteAge) return std::nullopt;

@@ -82,6 +82,11 @@ class VersionClock {
   // For the synchronizer only: whether report_use was called since the last call.
   bool take_use() { return is_used_.exchange(false, std::memory_order_relaxed); }
 
+  // Reports a write whose replicas answered too late to confirm the upper bound at its assignment.
+  void report_slow_write();
+  // For the synchronizer only. Returns true once for each such report, within kMaxConfirmationCredit.
+  bool take_confirmation_credit();
+
   // Reports a request whose timestamp had the age `age` at its arrival.
   void report_timestamp_age(Duration age);
   // For the synchronizer only: whether such an age was small since the last call, and the last one that was not.
@@ -129,6 +134,7 @@ class VersionClock {
   std::atomic<Duration> version_lead_ = kMaxTimelyAge;  // Of the current epoch.
   std::atomic<bool> is_contradicted_ = false;
   std::atomic<bool> is_used_ = false;
+  std::atomic<int> confirmation_credit_ = 0;
   std::atomic<bool> has_small_age_ = false;
   std::atomic<Duration> large_age_;  // Zero if there is none.
   LateVersionRecorder late_version_recorder_;

@@ -263,16 +263,21 @@ void ClockCluster::replicate_write(Node& entry, const AssignedVersion& assigned,
     if (!lifetime.expired() && !std::exchange(*is_finished, true))
       finish_write(node, assigned, replica_clock, preceding, on_acknowledged);
   };
+  const Duration delay = machines[entry.index].write_delay;
+  if (delay == Duration::zero()) return send_to_replicas(entry.index, finish);
+  entry.process.schedule_task(delay, [=, this, entry_index = entry.index] { send_to_replicas(entry_index, finish); });
+}
+
+void ClockCluster::send_to_replicas(size_t entry_index, const std::function<void(Node&, ClockMicros)>& finish) {
   for (size_t distance = 1; distance < kReplicaCount; ++distance) {
-    send_task(entry.index, (entry.index + distance) % nodes_.size(),
-              [=, this, entry_index = entry.index](Node& replica) {
-                // A replica without a clock does not take part, so every answer has a reading.
-                const ClockMicros replica_clock = read_clock(replica);
-                if (replica_clock == 0) return;
-                replica.process.schedule_task(2 * kSyncDuration, [=, this, &replica] {
-                  send_task(replica.index, entry_index, [=](Node& node) { finish(node, replica_clock); });
-                });
-              });
+    send_task(entry_index, (entry_index + distance) % nodes_.size(), [=, this](Node& replica) {
+      // A replica without a clock does not take part, so every answer has a reading.
+      const ClockMicros replica_clock = read_clock(replica);
+      if (replica_clock == 0) return;
+      replica.process.schedule_task(2 * kSyncDuration, [=, this, &replica] {
+        send_task(replica.index, entry_index, [=](Node& node) { finish(node, replica_clock); });
+      });
+    });
   }
 }
 

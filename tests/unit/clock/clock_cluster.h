@@ -44,6 +44,7 @@ class ClockCluster {
     bool loses_remote_polls = false;  // Those that it sends to other regions.
     Duration incoming_delay{};        // Added to its messages from other regions,
     Duration outgoing_delay{};        // and to those to them.
+    Duration write_delay{};           // Between the assignment of a version and the sending of its write.
     bool misses_records = false;      // It learns of a timestamp schedule only from the replies to its polls.
     ClockMicros last_reading = 0;
     size_t sent_message_count = 0;
@@ -123,6 +124,7 @@ class ClockCluster {
   void advance_schedule();
   DatedTimestamp date_timestamp(size_t index, int64_t timestamp_micros);
   void replicate_write(Node& entry, const AssignedVersion& assigned, const std::function<void()>& on_acknowledged);
+  void send_to_replicas(size_t entry_index, const std::function<void(Node&, ClockMicros)>& finish);
   void finish_write(Node& entry, AssignedVersion assigned, ClockMicros replica_clock, Version preceding,
                     const std::function<void()>& on_acknowledged);
   ClockMicros read_clock(Node& node);

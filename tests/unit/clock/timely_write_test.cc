@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "clock_cluster.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::clock {
 namespace {
@@ -78,6 +79,77 @@ TEST(TimelyWriteTest, TakesOneRoundTripAndCoversTheTimelyAge) {
           << node_count << " nodes, index " << index;
     }
   }
+}
+
+TEST(TimelyWriteTest, SlowWritesWaitForNoPoll) {
+  for (const size_t node_count : {3, 9, 30}) {
+    for (const bool has_wan_delay : {false, true}) {
+      SCOPED_TRACE(testing::Message() << "node_count=" << node_count << " has_wan_delay=" << has_wan_delay);
+      ClockCluster cluster(1, {.node_count = node_count, .has_wan_delay = has_wan_delay, .has_epochs = true});
+      const auto count_idle_messages = [&cluster] {
+        cluster.simulator.run_for(12s);
+        cluster.machines[0].sent_message_count = 0;
+        cluster.simulator.run_for(2s);
+        return cluster.machines[0].sent_message_count;
+      };
+      cluster.start_stopped_nodes();
+      cluster.run_writes(12s, 200ms);
+      const size_t idle_message_count = count_idle_messages();
+      for (ClockCluster::Machine& machine : cluster.machines) machine.write_delay = 100ms;
+      cluster.run_writes(1s, 5ms);
+      EXPECT_GT(cluster.results.recheck_count, 0);
+      cluster.results = {};
+      cluster.run_writes(2s, 5ms);
+      EXPECT_GT(cluster.results.acknowledgement_delays.size(), 300 * node_count);
+      EXPECT_EQ(cluster.results.recheck_count + cluster.results.timeout_count, 0);
+      EXPECT_LE(count_idle_messages(), idle_message_count * 11 / 10);
+    }
+  }
+}
+
+// A replica's reading cannot reveal a stop that is shorter than the delay of the write. The clock of the slow node's
+// client stops with that node's.
+ClockCluster::Results run_stop_behind_slow_writes(uint64_t seed, bool has_wan_delay, Duration stop_duration) {
+  constexpr std::array<size_t, 3> kNodeCounts = {3, 12, 30};
+  ClockCluster cluster(seed, {.node_count = kNodeCounts[seed % 3], .has_wan_delay = has_wan_delay, .has_epochs = true});
+  simulation::Simulator& simulator = cluster.simulator;
+  cluster.start_stopped_nodes();
+  cluster.run_writes(12s, 1s);
+  const size_t index = 1 + simulator.draw_index(cluster.machines.size() - 1);
+  cluster.machines[index].write_delay = 150ms;
+  // `lag` is absent while the slow node is paused.
+  const auto run_clients = [&](Duration duration, std::optional<Duration> lag) {
+    for (const Duration end_time = simulator.get_time() + duration; simulator.get_time() < end_time;) {
+      cluster.start_stamped_write(0, 0s, [] {});
+      if (lag) cluster.start_stamped_write(index, *lag, [] {});
+      simulator.run_for(5ms);
+    }
+  };
+  run_clients(simulator.draw_duration(1s, 2s), 0s);
+  cluster.pause_node(index, stop_duration, /*stops_hardware_clock=*/true);
+  run_clients(stop_duration + 1us, std::nullopt);
+  run_clients(500ms, stop_duration);
+  simulator.run_for(2s);
+  return cluster.results;
+}
+
+TEST(TimelyWriteTest, PollsRevealStopBehindSlowWrites) {
+  size_t timeout_count = 0;
+  for (uint64_t seed = 0; seed < 36; ++seed) {
+    for (const Duration stop_duration : {20ms, 50ms, 110ms, 300ms}) {
+      const ClockCluster::Results results = run_stop_behind_slow_writes(seed, seed % 2 == 0, stop_duration);
+      EXPECT_EQ(results.order_violation_count, 0) << "seed=" << seed << " stop_ms=" << stop_duration / 1ms;
+      timeout_count += results.timeout_count;
+    }
+  }
+  EXPECT_GT(timeout_count, 0);
+}
+
+TEST(TimelyWriteTest, PollsRevealStopOfOneRoundTripBehindSlowWrites) {
+  size_t violation_count = 0;
+  for (uint64_t seed = 0; seed < 36; ++seed)
+    violation_count += run_stop_behind_slow_writes(seed, /*has_wan_delay=*/true, 68ms).order_violation_count;
+  test::expect_open_bug("K1410", violation_count == 0);
 }
 
 TEST(TimelyWriteTest, SuspensionOfTimeServerKeepsTheFloor) {
