@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/coroutine.h"
 #include "base/ids.h"
 #include "base/scheduler.h"
 #include "batch/batch_writer.h"
@@ -60,6 +61,10 @@ class Database {
 
   // As serial::reserve_cells.
   virtual void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) = 0;
+
+  // As serial::claim_interval, once the timely writes with lower versions have replicated.
+  virtual Coroutine<replication::Outcome> claim_interval(clock::AssignedVersion assigned,
+                                                         std::vector<batch::Part> parts, bool is_conditional) = 0;
 
   // As SerialClient::run_request, and reports success only once the order is certain.
   virtual void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,

@@ -8,6 +8,7 @@
 #include "model/token.h"
 #include "replication/environment.h"
 #include "replication/write_timeouts.h"
+#include "serial/claim_client.h"
 #include "serial/timeouts.h"
 
 namespace tidemark::coordination {
@@ -187,10 +188,21 @@ Coroutine<Outcome> NodeDatabase::admit_late_parts(const AssignedVersion& assigne
                                                                                        : admission.outcome;
 }
 
+Coroutine<Outcome> NodeDatabase::claim_interval(AssignedVersion assigned, std::vector<batch::Part> parts,
+                                                bool is_conditional) {
+  // The writes that waited in this node's other sockets are sent only after the stall.
+  const MonotonicTime start_time =
+      assigned.get_replication_time() + (assigned.assignment_time - assigned.start.arrival_time);
+  co_await sleep_for(environment_.scheduler, std::max(start_time - get_hardware_time(), Duration::zero()));
+  if (!has_barriers()) co_return Outcome::kSuccess;
+  const serial::SerialClient client{environment_.region, environment_.scheduler, environment_.shard_client};
+  co_return co_await serial::claim_interval(client, assigned, parts, is_conditional);
+}
+
 Coroutine<Outcome> NodeDatabase::check_arrival_interval(AssignedVersion assigned, std::vector<batch::Part> parts,
                                                         bool is_batch) {
-  co_await sleep_for(environment_.scheduler,
-                     std::max(assigned.get_replication_time() - get_hardware_time(), Duration::zero()));
+  const Outcome outcome = co_await claim_interval(assigned, parts, /*is_conditional=*/false);
+  if (outcome != Outcome::kSuccess) co_return outcome;
   // The check is that of a late write which starts at the lower bound, and has no successor below the upper one.
   assigned.max_visible_micros = assigned.version.clock_micros;
   assigned.version = assigned.get_min_version();

@@ -45,6 +45,8 @@ class NodeDatabase final : public Database {
   void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) override {
     guarded_client_.reserve_cells(std::move(request), std::move(on_done));
   }
+  Coroutine<replication::Outcome> claim_interval(clock::AssignedVersion assigned, std::vector<batch::Part> parts,
+                                                 bool is_conditional) override;
   void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
                           Callback<serial::SerialResult> on_done) override;
   void rule_out_overwrites(batch::Part part, replication::ReadLevel level, ClockMicros min_backdated_micros,

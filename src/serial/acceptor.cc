@@ -85,6 +85,11 @@ void raise_local_barrier(LocalReplica& replica, AcceptorTables& tables, Request 
       tables.reservations.remove_closed_reservations(replica.get_shard_id(), replica.get_closed_micros());
       tables.reservations.find_reserved_cells(replica.get_shard_id(), request.instance_key(), version_micros,
                                               {.has_lower_writes = true}, *answer->mutable_reserved_cells());
+      tables.barriers.get_claims().find_claimed_cells(replica.get_shard_id(), request.barrier(),
+                                                      *answer->mutable_reserved_cells());
+    } else if (tables.barriers.get_claims().refuses_edit(replica.get_shard_id(), request.barrier())) {
+      answer->set_reservation_state(AcceptorReply::OVERTAKEN);
+      return on_done();
     }
     add_barrier(replica, tables, request.barrier(), *answer);
     seal_silent_stream(replica, request.barrier(), answer, std::move(on_done));
@@ -199,6 +204,17 @@ void handle_reservation(LocalReplica& replica, AcceptorTables& tables, Request r
     report_promises(replica, std::move(reservation), answer, std::move(reply));
   };
   raise_local_barrier(replica, tables, std::move(request), answer, std::move(on_raised));
+}
+
+void handle_claim(LocalReplica& replica, AcceptorTables& tables, const Claim& claim, Callback<std::string> reply) {
+  if (!claim.mutation().empty() && !is_well_formed_mutation(claim.mutation())) return;
+  // The other two acceptors know the barriers that preceded this process or replica.
+  if (claim.min_micros() <= replica.get_inherited_barrier_micros()) return;
+  AcceptorReply answer;
+  answer.set_reservation_state(tables.barriers.add_claim(replica.get_shard_id(), claim));
+  if (answer.reservation_state() == AcceptorReply::GRANTED)
+    replica.record_barrier(decode_version(claim.version()).clock_micros);
+  reply(answer.SerializeAsString());
 }
 
 void handle_barrier(LocalReplica& replica, AcceptorTables& tables, Request request, Callback<std::string> reply) {

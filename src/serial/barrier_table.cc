@@ -6,17 +6,15 @@
 #include "model/logical_counter.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
+#include "serial/timeouts.h"
 
 namespace tidemark::serial {
 namespace {
 
 using replication::PartitionHash;
 
-constexpr size_t kEntryOverheadBytes = 184;
+constexpr size_t kEntryOverheadBytes = 192;
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
-// An origin accepts no lower write after this time.
-constexpr Duration kEntryLifetime =
-    replication::Options{}.closed_timestamp_lag + replication::Options{}.max_version_lead;
 
 // Clang cannot compile the std::ranges::subrange of libstdc++ 12.
 template <typename Iterator>
@@ -62,7 +60,7 @@ void BarrierTable::add_barrier(ShardId shard_id, const Barrier& barrier, const F
   const Version version = decode_version(barrier.version());
   for (const Barrier::Partition& partition : barrier.partitions()) {
     add_entry(shard_id, partition.hash(),
-              {version, barrier.is_list_edit(), barrier.commutation_class(),
+              {version, barrier.is_list_edit(), barrier.commutation_class(), barrier.connection_id(),
                merge_unreserved_footprints(partition, reserved_cells).SerializeAsString(),
                ElementHashes(partition.removed_element_hashes().begin(), partition.removed_element_hashes().end())});
     // These have no footprint, and so refuse no plain write.
@@ -82,7 +80,7 @@ void BarrierTable::add_entry(ShardId shard_id, PartitionHash partition, Entry en
   const size_t size_bytes =
       kEntryOverheadBytes + entry.footprint.size() + sizeof(uint32_t) * entry.removed_element_hashes.size();
   used_bytes_ += size_bytes;
-  expiries_.push_back({scheduler_.get_time() + kEntryLifetime, size_bytes,
+  expiries_.push_back({scheduler_.get_time() + kBarrierLifetime, size_bytes,
                        entries_.emplace(std::tuple(shard_id, partition, version_micros), std::move(entry))});
 }
 
@@ -135,16 +133,9 @@ std::optional<std::string> BarrierTable::find_barriers(ShardId shard_id, std::st
   return unchecked.ballots().empty() ? std::nullopt : std::optional(unchecked.SerializeAsString());
 }
 
-bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, const BallotList& checked,
-                                  ClockMicros inherited_micros, BallotList& unchecked) const {
-  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
-  const Version& version = header.version;
-  if (version.clock_micros <= std::max(inherited_micros, removed_micros_[to_underlying(shard_id)])) return false;
-  const PartitionHash partition = replication::hash_written_partition(header);
-  const auto entries = find_entries(entries_, shard_id, partition, version.clock_micros);
-  if (entries.first == entries.last) return true;
-
-  // If the write is a list edit, it has a barrier of its own. A repetition changes only the high bits of its counter.
+// A repetition changes only the high bits of its counter.
+const BarrierTable::Entry* BarrierTable::find_own_entry(ShardId shard_id, PartitionHash partition,
+                                                        const Version& version) const {
   const Entry* own_entry = nullptr;
   for (const auto& [key, entry] :
        find_entries(entries_, shard_id, partition, version.clock_micros, version.clock_micros)) {
@@ -153,6 +144,37 @@ bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, c
       own_entry = &entry;
     }
   }
+  return own_entry;
+}
+
+AcceptorReply::ReservationState BarrierTable::add_claim(ShardId shard_id, const Claim& claim) {
+  if (claim.min_micros() <= removed_micros_[to_underlying(shard_id)]) return AcceptorReply::OVERLOADED;
+  const Version version = decode_version(claim.version());
+  const Entry* own_entry = find_own_entry(shard_id, claim.partition_hash(), version);
+  const uint32_t commutation_class = own_entry != nullptr ? own_entry->commutation_class : 0;
+  std::optional<Footprint> cells;
+  for (const auto& [key, entry] : find_entries(entries_, shard_id, claim.partition_hash(), claim.min_micros())) {
+    // A higher barrier judges the write itself, but a ballot does not show when its operations started.
+    if (entry.version > version && (entry.is_list_edit || !claim.is_conditional())) continue;
+    if (entry.version.writer_id == version.writer_id && entry.connection_id == claim.connection_id()) continue;
+    if (commutation_class != 0 && entry.commutation_class == commutation_class) continue;
+    if (!cells) cells = compute_claimed_cells(claim);
+    if (do_footprints_overlap(parse_footprint(entry.footprint), *cells)) return AcceptorReply::OVERTAKEN;
+  }
+  return claims_.add_claim(shard_id, claim, commutation_class);
+}
+
+bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, const BallotList& checked,
+                                  ClockMicros inherited_micros, BallotList& unchecked) const {
+  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
+  const Version& version = header.version;
+  if (version.clock_micros <= std::max(inherited_micros, removed_micros_[to_underlying(shard_id)])) return false;
+  if (claims_.refuses_write(shard_id, header, mutation)) return false;
+  const PartitionHash partition = replication::hash_written_partition(header);
+  const auto entries = find_entries(entries_, shard_id, partition, version.clock_micros);
+  if (entries.first == entries.last) return true;
+
+  const Entry* own_entry = find_own_entry(shard_id, partition, version);
   const auto commutes_with = [own_entry](const Entry& edit) {
     return own_entry != nullptr &&
            (edit.version.clock_micros == own_entry->version.clock_micros ||

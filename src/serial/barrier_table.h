@@ -10,6 +10,7 @@
 #include "model/version.h"
 #include "replication/environment.h"
 #include "replication/partition_hash.h"
+#include "serial/claim_table.h"
 #include "serial/element_hashes.h"
 #include "serial/serial.pb.h"
 
@@ -25,6 +26,10 @@ class BarrierTable final : public replication::BarrierSource {
   void add_barrier(ShardId shard_id, const Barrier& barrier, const Footprint& reserved_cells);
   // For a list edit that has had no effect.
   void remove_barrier(ShardId shard_id, const Barrier& barrier);
+
+  // As ClaimTable::add_claim, and refuses `claim` if a barrier within its interval covers its cells.
+  AcceptorReply::ReservationState add_claim(ShardId shard_id, const Claim& claim);
+  [[nodiscard]] const ClaimTable& get_claims() const { return claims_; }
 
   // Adds to `cells` what the list edits above `ballot_micros` may have read in the partition.
   void find_edited_cells(ShardId shard_id, replication::PartitionHash partition, ClockMicros ballot_micros,
@@ -43,6 +48,7 @@ class BarrierTable final : public replication::BarrierSource {
     Version version;
     bool is_list_edit = false;
     uint32_t commutation_class = 0;
+    uint64_t connection_id = 0;
     std::string footprint;  // Serialized. Empty once the barrier is removed.
     ElementHashes removed_element_hashes;
 
@@ -51,6 +57,9 @@ class BarrierTable final : public replication::BarrierSource {
   using Entries = std::multimap<std::tuple<ShardId, replication::PartitionHash, ClockMicros>, Entry>;
 
   void add_entry(ShardId shard_id, replication::PartitionHash partition, Entry entry);
+  // Returns the barrier of the write with `version`, or null unless that is a list edit.
+  [[nodiscard]] const Entry* find_own_entry(ShardId shard_id, replication::PartitionHash partition,
+                                            const Version& version) const;
   // Returns false if no check can admit `mutation`. Otherwise adds the ballot that it has yet to check, if any.
   bool check_mutation(ShardId shard_id, std::string_view mutation, const BallotList& checked,
                       ClockMicros inherited_micros, BallotList& unchecked) const;
@@ -59,6 +68,7 @@ class BarrierTable final : public replication::BarrierSource {
   Scheduler& scheduler_;
   const size_t budget_bytes_;
   size_t used_bytes_ = 0;
+  ClaimTable claims_{scheduler_, budget_bytes_};
   Entries entries_;
   struct Expiry {
     MonotonicTime time;

@@ -131,6 +131,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
       Barrier& barrier = *call.mutable_barrier();
       barrier.set_version(encode_version(request_.version));
       barrier.set_is_list_edit(true);
+      barrier.set_connection_id(request_.connection_id);
       barrier.set_commutation_class(request_.commutation_class);
       Barrier::Partition& partition = *barrier.add_partitions();
       partition.set_hash(replication::hash_partition(cells.store_name, cells.partition_key));

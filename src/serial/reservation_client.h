@@ -12,6 +12,7 @@ namespace tidemark::serial {
 struct ReservationRequest {
   Version version;                 // Of the plain write.
   uint32_t commutation_class = 0;  // Writes of one nonzero class need not read each other's changes.
+  uint64_t connection_id = 0;      // See clock::RequestStart.
   std::vector<PartitionCells> partitions;
   bool raises_barrier = false;  // For each read_footprint. Requires format 5.
 };

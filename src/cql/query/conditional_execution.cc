@@ -218,12 +218,17 @@ class ConditionalExecution final : public Execution {
     if (get_age() <= clock::kMaxTimelyAge) co_return true;
     // The proposer checks the order, and unlike this search it accepts the writes that started earlier.
     if (has_timely_list_read_) co_return true;
-    // The proposer does not check the writes below assigned_.version.
-    if (assigned_.has_uncertain_arrival()) {
-      const Duration delay = assigned_.get_replication_time() - context_.database.get_hardware_time();
-      co_await sleep_for(context_.scheduler, std::max(delay, Duration::zero()));
-    }
     batch::Part part{get_partition_shard(attempt.partition_key), attempt.mutation};
+    // The proposer does not check the writes below assigned_.version. A second claim would find this write's own
+    // ballot.
+    if (assigned_.has_uncertain_arrival() && !has_claimed_interval_) {
+      stamp_mutation(part.mutation, assigned_.version);
+      std::vector<batch::Part> parts{part};
+      const Outcome outcome =
+          co_await context_.database.claim_interval(assigned_, std::move(parts), /*is_conditional=*/true);
+      if (outcome != Outcome::kSuccess) co_return false;
+      has_claimed_interval_ = true;
+    }
     stamp_mutation(part.mutation, min_version);
     co_return co_await await_callback<bool>([&](auto on_done) {
       context_.database.rule_out_overwrites(std::move(part), replication::ReadLevel::kStrong,
@@ -381,6 +386,7 @@ class ConditionalExecution final : public Execution {
   std::unique_ptr<Attempt> attempt_;
   bool skips_first_rows_ = false;
   bool has_timely_list_read_ = false;
+  bool has_claimed_interval_ = false;
   ReadRequest read_request_;
   std::optional<std::string> rows_;  // Its latest result.
   bool are_rows_serial_ = false;     // The statement may be linearized at that read.

@@ -2,7 +2,9 @@
 
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager
+from typing import Any
 
 import pytest
 
@@ -90,3 +92,71 @@ def test_insert_of_closed_connection_loses_to_later_delete(
         time.sleep(1.5)  # The INSERT has no answer to wait for.
     for key in keys:
         check_promise(run_statement(shared_cluster, 0, make_select(key)), [], f"P9: the deleted row {key}")
+
+
+def send_unstamped(client: StampedClient, *texts: str) -> list[Future[Any]]:
+    requests = [client.make_unstamped_frame(text) for text in texts]
+    client.send_bytes(b"".join(frame for frame, _ in requests))
+    return [future for _, future in requests]
+
+
+@pytest.mark.parametrize(
+    ("key", "assignment", "condition", "removal_condition"),
+    [
+        (1, "l + [7]", "", ""),
+        (2, "[1, 7]", "", ""),
+        (3, "l + [7]", " IF EXISTS", ""),
+        (4, "l + [7]", "", " IF EXISTS"),
+    ],
+)
+def test_list_write_does_not_undo_later_removal(
+    shared_cluster: LocalCluster, key: int, assignment: str, condition: str, removal_condition: str
+) -> None:
+    """K1306. The removal finds no element, so it stores nothing."""
+    run_statement(shared_cluster, 0, "CREATE TABLE IF NOT EXISTS app.lists (id int PRIMARY KEY, l list<int>)")
+    run_statement(shared_cluster, PAUSED_INDEX, f"INSERT INTO app.lists (id, l) VALUES ({key}, [1])")
+    with StampedClient(shared_cluster.nodes[PAUSED_INDEX]) as client:
+        with pause_node(shared_cluster):
+            [write] = send_unstamped(client, f"UPDATE app.lists SET l = {assignment} WHERE id = {key}{condition}")
+            time.sleep(0.1)
+            run_statement(shared_cluster, 0, f"UPDATE app.lists SET l = l - [7] WHERE id = {key}{removal_condition}")
+            send_unstamped(client, make_select(-1))
+        get_outcome(write)
+    rows = run_statement(shared_cluster, 0, f"SELECT l FROM app.lists WHERE id = {key}")
+    check_promise(rows, [([1],)], "P9.1: the list after the removal")
+
+
+@pytest.mark.parametrize(
+    ("first_key", "delete_index", "is_delete_stamped"),
+    [(100, PAUSED_INDEX, False), (200, 1, False), (300, PAUSED_INDEX, True)],
+)
+def test_insert_does_not_undo_later_delete_that_waited_too(
+    shared_cluster: LocalCluster, first_key: int, delete_index: int, is_delete_stamped: bool
+) -> None:
+    """K1307. The request behind the INSERT arrives last, so the INSERT has the higher version."""
+    keys = range(first_key, first_key + 8)
+    paused_indexes = {PAUSED_INDEX, delete_index}
+    for index in paused_indexes:
+        run_statement(shared_cluster, index, make_insert(-1, "other"))
+    with (
+        StampedClient(shared_cluster.nodes[PAUSED_INDEX]) as insert_client,
+        StampedClient(shared_cluster.nodes[delete_index]) as delete_client,
+    ):
+        shared_cluster.pause_nodes(*paused_indexes)
+        try:
+            inserts = send_unstamped(insert_client, *(make_insert(key, "deleted") for key in keys))
+            time.sleep(0.2)
+            if is_delete_stamped:
+                deletes = [delete_client.send_statement(make_delete(key)) for key in keys]
+            else:
+                deletes = send_unstamped(delete_client, *(make_delete(key) for key in keys))
+            for client in (delete_client, insert_client):
+                time.sleep(0.05)
+                send_unstamped(client, make_select(-1))
+            time.sleep(0.1)
+        finally:
+            shared_cluster.resume_nodes(*paused_indexes)
+        outcomes = [(get_outcome(insert), get_outcome(delete)) for insert, delete in zip(inserts, deletes, strict=True)]
+    for key, (_, delete_outcome) in zip(keys, outcomes, strict=True):
+        if delete_outcome == ACKNOWLEDGED:
+            check_promise(run_statement(shared_cluster, 0, make_select(key)), [], f"P9.1: the deleted row {key}")

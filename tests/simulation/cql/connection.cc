@@ -4,7 +4,7 @@ namespace tidemark::simulation::application {
 
 void Connection::open_connection(ServerDirectory& servers, const std::string& role_name) {
   if (const std::shared_ptr<Server> server = servers.find_server(node_id)) {
-    socket_ = server->accept_connection([weak_self = weak_from_this()](std::string bytes) {
+    socket_ = server->accept_connection(servers.merges_segments, [weak_self = weak_from_this()](std::string bytes) {
       const std::shared_ptr<Connection> self = weak_self.lock();
       if (self == nullptr) return;
       self->schedule_arrival(self->last_response_time_,

@@ -415,5 +415,123 @@ TEST_F(DelayedStatementTest, ReservationOfPausedCoordinatorFailsNoLaterStatement
   }
 }
 
+// Calls without a timestamp that wait in a paused node. A read behind each makes its arrival an interval.
+class UncertainArrivalTest : public DelayedStatementTest {
+ protected:
+  UncertainArrivalTest() { servers_.merges_segments = true; }
+
+  void SetUp() override {
+    DelayedStatementTest::SetUp();
+    for (const int node_index : {kEast, kWest, kEurope})
+      execute_statement("INSERT INTO {table} (k, c, a, l) VALUES ({key}, 0, 0, [1])", node_index);
+  }
+
+  const Call& start_unstamped(int node_index, const std::string& text) {
+    Request request = make_request(text);
+    request.timestamp_micros.reset();
+    return start_call(node_index, std::move(request), Call::Stamping::kOmitted);
+  }
+
+  void extend_interval(int node_index) {
+    start_unstamped(node_index, "SELECT a FROM {table} WHERE k = {key} AND c = 9");
+  }
+
+  // `second` arrives in the west 200 ms after `first` in Europe, but has the lower version. Returns both calls.
+  std::pair<const Call&, const Call&> run_inverted_calls(const std::string& first, const std::string& second,
+                                                         Duration europe_pause, Duration west_pause) {
+    pause_node(kEurope, europe_pause);
+    pause_node(kWest, west_pause);
+    const Call& first_call = start_unstamped(kEurope, first);
+    simulator_.run_for(200ms);
+    const Call& second_call = start_unstamped(kWest, second);
+    for (const int node_index : {kWest, kEurope}) {
+      simulator_.run_for(50ms);
+      extend_interval(node_index);
+    }
+    wait_for_calls();
+    simulator_.run_for(3s);
+    return {first_call, second_call};
+  }
+};
+
+// K1306. The interval ends from before the removal's barrier until after its answer.
+TEST_F(UncertainArrivalTest, ListWriteDoesNotUndoLaterRemoval) {
+  int acknowledged_count = 0;
+  for (const std::string write : {"l + [7] WHERE {row}", "[1, 7] WHERE {row}", "l + [7] WHERE {row} IF EXISTS"}) {
+    for (const std::string condition : {"", " IF EXISTS"}) {
+      for (const Duration delay : {5ms, 60ms, 150ms, 700ms}) {
+        execute_statement("UPDATE {table} SET l = [1] WHERE {row}");
+        pause_node(kEurope, 205ms + delay);
+        start_unstamped(kEurope, "UPDATE {table} SET l = " + write);
+        simulator_.run_for(200ms);
+        const Call& removal = start_call(kWest, make_request("UPDATE {table} SET l = l - [7] WHERE {row}" + condition));
+        simulator_.run_for(delay);
+        extend_interval(kEurope);
+        wait_for_calls();
+        simulator_.run_for(3s);
+        if (removal.get_outcome() != Outcome::kSuccess) continue;
+        ++acknowledged_count;
+        EXPECT_THAT(read_column("l"), ElementsAre(1)) << write << condition << " delay_ms=" << delay / 1ms;
+      }
+    }
+  }
+  EXPECT_GE(acknowledged_count, 12);
+}
+
+// K1307
+TEST_F(UncertainArrivalTest, WriteDoesNotUndoLaterOneOfAnotherPausedNode) {
+  int acknowledged_count = 0;
+  for (const std::string first_condition : {"", " IF a != 9"}) {
+    for (const std::string second_condition : {"", " IF a != 9"}) {
+      for (const auto& [europe_pause, west_pause] : {std::pair(400ms, 400ms), {400ms, 900ms}, {900ms, 400ms}}) {
+        execute_statement("UPDATE {table} SET a = 0 WHERE {row}");
+        const auto [first, second] =
+            run_inverted_calls("UPDATE {table} SET a = 1 WHERE {row}" + first_condition,
+                               "UPDATE {table} SET a = 2 WHERE {row}" + second_condition, europe_pause, west_pause);
+        if (second.get_outcome() != Outcome::kSuccess) continue;
+        ++acknowledged_count;
+        EXPECT_THAT(read_column("a"), ElementsAre(2)) << first.describe_call() << "\n" << second.describe_call();
+      }
+    }
+  }
+  EXPECT_GE(acknowledged_count, 4);
+}
+
+TEST_F(UncertainArrivalTest, WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim) {
+  cluster_.network.set_blocked(NodeId{kEurope + 1}, NodeId{kWest + 1}, true);
+  pause_node(kEurope, 400ms);
+  pause_node(kWest, 900ms);
+  start_unstamped(kEurope, "UPDATE {table} SET a = 1 WHERE {row}");
+  simulator_.run_for(200ms);
+  const Call& second = start_call(kWest, make_request("UPDATE {table} SET a = 2 WHERE {row}"));
+  simulator_.run_for(100ms);
+  extend_interval(kEurope);
+  wait_for_calls();
+  cluster_.network.unblock_all();
+  test::expect_open_bug("K1460", second.get_outcome() != Outcome::kSuccess || read_column("a") == Value{2});
+}
+
+TEST_F(UncertainArrivalTest, WritesThatCommuteSucceed) {
+  const std::string update = "UPDATE {table} SET a = 1 WHERE {row}";
+  for (const std::string other :
+       {update.c_str(), "UPDATE {table} SET b = 2 WHERE {row}", "UPDATE {table} SET a = 2 WHERE k = {key} AND c = 1"}) {
+    const auto [first, second] = run_inverted_calls(update, other, 400ms, 400ms);
+    EXPECT_EQ(first.get_outcome(), Outcome::kSuccess) << first.describe_call();
+    EXPECT_EQ(second.get_outcome(), Outcome::kSuccess) << second.describe_call();
+  }
+}
+
+TEST_F(UncertainArrivalTest, ListWritesOfOneConnectionSucceed) {
+  pause_node(kEurope, 300ms);
+  std::vector<const Call*> calls;
+  for (const std::string value : {"l - [7]", "l + [7, 8]", "l - [8]", "l + [9]"})
+    calls.push_back(&start_unstamped(kEurope, "UPDATE {table} SET l = " + value + " WHERE {row}"));
+  simulator_.run_for(200ms);
+  extend_interval(kEurope);
+  wait_for_calls();
+  for (const Call* call : calls) EXPECT_EQ(call->get_outcome(), Outcome::kSuccess) << call->describe_call();
+  EXPECT_THAT(read_column("l"), ElementsAre(1, 7, 9));
+}
+
 }  // namespace
 }  // namespace tidemark::simulation::application

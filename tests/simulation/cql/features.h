@@ -30,6 +30,7 @@ enum class Feature : uint8_t {
   kNoTimestamps,
   kEqualTimestamps,  // Only on request. The pipelined writes of a client have one timestamp, and its reads another.
   kMixedTimestamps,  // Only on request. A client omits the timestamps of some calls.
+  kMergedSegments,   // Only on request. The arrival of a request with another behind it is an interval.
   kCounters,         // In the second keyspace.
   kExplicitTimestamps,
   kFaults,
@@ -61,6 +62,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"no_timestamps", Feature::kNoTimestamps},
                                                             {"equal_timestamps", Feature::kEqualTimestamps},
                                                             {"mixed_timestamps", Feature::kMixedTimestamps},
+                                                            {"merged_segments", Feature::kMergedSegments},
                                                             {"counters", Feature::kCounters},
                                                             {"explicit_timestamps", Feature::kExplicitTimestamps},
                                                             {"faults", Feature::kFaults},

@@ -29,7 +29,7 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
   Features features = selection.required;
   for (const auto& [name, feature] : kFeaturesByName) {
     if (feature == Feature::kEqualTimestamps || feature == Feature::kMixedTimestamps ||
-        feature == Feature::kTenantRemoval)
+        feature == Feature::kMergedSegments || feature == Feature::kTenantRemoval)
       continue;
     const bool is_rare =
         feature == Feature::kFormat5 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
@@ -93,6 +93,7 @@ class Scenario {
                   .max_clock_lead = 700ms,
                   .relies_on_connection_order = workload_.features.contains(Feature::kPipelining)} {
     cluster_.network.set_round_trips(round_trips);
+    servers_.merges_segments = workload_.features.contains(Feature::kMergedSegments);
     for (const auto& node : cluster_.nodes) {
       node->format_gate.advance_format(workload_.features.contains(Feature::kFormat5) ? format::kFormat5
                                                                                       : format::kNewestFormat);

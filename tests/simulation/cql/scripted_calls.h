@@ -30,9 +30,10 @@ class ScriptedCalls : public testing::Test {
     while (!is_in_used_shard(cql::encode_number<int32_t>(key_))) ++key_;
   }
 
-  const Call& start_call(int node_index, Request request) {
+  const Call& start_call(int node_index, Request request, Call::Stamping stamping = Call::Stamping::kIncreasing) {
     Call& call = calls_.emplace_back();
     call.request = std::move(request);
+    call.stamping = stamping;
     ++running_count_;
     client_.start_call(call, client_.find_connection(static_cast<NodeId>(node_index + 1)),
                        [this] { --running_count_; });

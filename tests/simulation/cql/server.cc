@@ -7,13 +7,16 @@ namespace tidemark::simulation::application {
 
 using namespace std::chrono_literals;
 
-ServerSocket::ServerSocket(Process& process, cql::SessionHost& host, std::function<void(std::string)> send_bytes)
-    : process_(process), send_bytes_(std::move(send_bytes)) {
+ServerSocket::ServerSocket(Process& process, cql::SessionHost& host, bool merges_segments,
+                           std::function<void(std::string)> send_bytes)
+    : process_(process), send_bytes_(std::move(send_bytes)), merges_segments_(merges_segments) {
   session_.emplace(host, [this] { schedule_poll(); });
 }
 
-void ServerSocket::receive_bytes(std::string bytes) {
-  unread_inputs_.emplace_back(std::move(bytes), process_.get_time());
+void ServerSocket::receive_bytes(std::string_view bytes) {
+  if (!merges_segments_ || unread_inputs_.empty()) unread_inputs_.push_back({.min_receive_time = process_.get_time()});
+  unread_inputs_.back().bytes += bytes;
+  unread_inputs_.back().receive_time = process_.get_time();
   schedule_poll();
 }
 
@@ -34,10 +37,11 @@ void ServerSocket::poll_socket() {
   session_->release_output();
   if (!output.empty()) send_bytes_(std::move(output));
   for (; !unread_inputs_.empty() && session_->is_accepting_input(); unread_inputs_.pop_front()) {
-    const auto& [bytes, receive_time] = unread_inputs_.front();
+    const auto& [bytes, min_receive_time, receive_time] = unread_inputs_.front();
     // A loop does not notice a stall that begins after its poll.
     const bool is_stale = process_.get_time() - receive_time > 1s && process_.generate_random() % 2 == 0;
-    session_->receive_bytes(bytes, is_stale ? cql::Admission::kRefuseLater : cql::Admission::kAccept, receive_time);
+    session_->receive_bytes(bytes, is_stale ? cql::Admission::kRefuseLater : cql::Admission::kAccept, receive_time,
+                            min_receive_time, /*has_exact_end=*/true);
   }
   if (!is_closed_ && (!session_->is_finished() || session_->has_output())) return;
   session_.reset();
@@ -104,9 +108,11 @@ Server::~Server() {
   boot_.host.reset();
 }
 
-std::weak_ptr<ServerSocket> Server::accept_connection(std::function<void(std::string)> send_bytes) {
+std::weak_ptr<ServerSocket> Server::accept_connection(bool merges_segments,
+                                                      std::function<void(std::string)> send_bytes) {
   if (!boot_.is_log_replayed) return {};
-  return sockets_.emplace_back(std::make_shared<ServerSocket>(boot_.process, *session_host_, std::move(send_bytes)));
+  return sockets_.emplace_back(
+      std::make_shared<ServerSocket>(boot_.process, *session_host_, merges_segments, std::move(send_bytes)));
 }
 
 void Server::run_on_worker(Task task) {

@@ -16,21 +16,30 @@ inline constexpr const char* kPassword = "password";  // Of every role.
 // The server's end of a client connection. Does what server::ClientConnections does for a real socket.
 class ServerSocket {
  public:
-  // `send_bytes` gets an empty string when the server closes the connection.
-  ServerSocket(Process& process, cql::SessionHost& host, std::function<void(std::string)> send_bytes);
+  // `send_bytes` gets an empty string when the server closes the connection. With `merges_segments`, unread bytes take
+  // the receive time of the last ones, as on Linux.
+  ServerSocket(Process& process, cql::SessionHost& host, bool merges_segments,
+               std::function<void(std::string)> send_bytes);
   ~ServerSocket() { send_bytes_(""); }
 
   // Both stand for the kernel, so they also work while the process is paused.
-  void receive_bytes(std::string bytes);
+  void receive_bytes(std::string_view bytes);
   void close_socket();
 
  private:
+  struct Input {
+    std::string bytes;
+    MonotonicTime min_receive_time;
+    MonotonicTime receive_time;
+  };
+
   void schedule_poll();
   void poll_socket();
 
   Process& process_;
   std::function<void(std::string)> send_bytes_;
-  std::deque<std::pair<std::string, MonotonicTime>> unread_inputs_;  // With their receive times.
+  const bool merges_segments_;
+  std::deque<Input> unread_inputs_;
   bool is_closed_ = false;
   bool is_poll_scheduled_ = false;
   std::optional<cql::Session> session_;
@@ -44,7 +53,7 @@ class Server {
   ~Server();
 
   // Returns an expired pointer if the node does not accept clients yet. A socket ends with the boot.
-  std::weak_ptr<ServerSocket> accept_connection(std::function<void(std::string)> send_bytes);
+  std::weak_ptr<ServerSocket> accept_connection(bool merges_segments, std::function<void(std::string)> send_bytes);
 
  private:
   void run_on_worker(Task task);
@@ -72,6 +81,7 @@ class ServerDirectory {
 
   Cluster& cluster;
   const bool is_authentication_enabled;
+  bool merges_segments = false;  // See ServerSocket.
 
  private:
   std::map<NodeId, std::weak_ptr<Server>> servers_;

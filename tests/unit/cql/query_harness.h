@@ -74,6 +74,10 @@ class QueryHarness : public Scheduler,
                           Callback<serial::SerialResult> on_done) override {
     on_done({replication::Outcome::kUnavailable});
   }
+  Coroutine<replication::Outcome> claim_interval(clock::AssignedVersion /*assigned*/,
+                                                 std::vector<batch::Part> /*parts*/, bool /*is_conditional*/) override {
+    co_return replication::Outcome::kSuccess;
+  }
   void rule_out_overwrites(batch::Part /*part*/, replication::ReadLevel /*level*/, ClockMicros /*min_backdated_micros*/,
                            Callback<bool> on_done) override {
     on_done(true);

@@ -1,0 +1,40 @@
+# Claims: a write with an uncertain arrival meets the requests of its interval
+
+## Problem
+
+A write without a timestamp has the version of [the end of its arrival](connection-order.md#the-arrival-is-an-interval), and searched only the stored cells of that interval.
+Those lack a removal that found nothing ([K1306](bugs/K1306-unstamped-append-passes-barrier.md)), and a write that is still in flight
+([K1307](bugs/K1307-uncertain-writes-miss-each-other.md)). Both can also reach the replicas after the search.
+
+## The rule
+
+Such a write takes effect only if every instant of its interval gives the same result. Before its search it **claims** the interval at two of the three acceptors.
+Any two quorums share an acceptor, which refuses the second of two requests that conflict.
+
+| The other request, from another connection | It came first | The claim came first |
+| --- | --- | --- |
+| A claimed write with an overlapping interval, on any node | The claim is refused | Its claim is refused |
+| A list edit with a version in the interval | Its barrier refuses the claim | Its barrier is refused |
+| A ballot in the interval | Its barrier refuses the claim. So does a higher one if the claimed write is conditional | The cells count as reserved, so the next ballot follows the write |
+| Any other plain write in the interval | The search finds it | An origin that has the claim refuses it |
+| `TRUNCATE` | The write is refused, as before | It is discarded with the table's other writes |
+
+The last plain case has no quorum: a write that a fault keeps uncommitted during the search is still missed ([F9](bugs/F9-paused-node-dates-unstamped-write-late.md)).
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Send the lower bound with the write, and test the barriers against it | Not built. It misses a removal whose barrier follows the write, and leaves K1307. |
+| Register the writes in their node | Not built. It misses a second paused node. |
+| Raise a full barrier, as a list edit does | Not built. It would close F9, but each write would log a record on three replicas and scan the intents. A replica that is 150 ms slower gets sealed, and a backlog is when replicas are slow. |
+| Claim a footprint | Only above 64 KiB. A footprint has no values or elements, so increments, additions to a set and equal static values of a bulk load would refuse each other. |
+| **Claim the mutation, and compare with `ConflictDetector`** | Chosen. A conflict means the same as in the search. |
+| Release a claim after its write | Wrong: a lower write can arrive from another paused node seconds later, and its search would take the claimed write for a successor. |
+| Refuse a shard's lower writes once a claim is evicted, as for barriers | Not built: a bulk load would refuse its own writes. An evicted claim leaves 12 bytes that name its row, and a lower claim of that row gets `Overloaded`. |
+
+The claim follows the version lead, counted from the time at which the node reads the request. Timely writes are logged by then, so the uncertain write is the one that is refused.
+Counted from the arrival, that wait has already passed after a long pause, and the search would race with the writes from the node's other sockets.
+
+A claim is in memory, like a reservation. Logging it would add a sync and two status messages on each replica.
+An acceptor that has inherited a barrier from the interval does not answer, and the other two decide.

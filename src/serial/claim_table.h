@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "model/version.h"
+#include "replication/partition_hash.h"
+#include "serial/serial.pb.h"
+
+namespace tidemark::serial {
+
+// The claims at one event loop's acceptors (docs/write-order.md). While a write claims the interval of its arrival, the
+// acceptor refuses each conflicting request of another connection that may have arrived within it. Must outlive the
+// scheduler's last task.
+class ClaimTable {
+ public:
+  ClaimTable(Scheduler& scheduler, size_t budget_bytes) : scheduler_(scheduler), budget_bytes_(budget_bytes) {}
+
+  // Returns OVERTAKEN if `claim` conflicts with another, and OVERLOADED if it may conflict with one that the budget has
+  // evicted. May be repeated. `commutation_class` is that of the write's own barrier, or zero.
+  AcceptorReply::ReservationState add_claim(ShardId shard_id, const Claim& claim, uint32_t commutation_class);
+
+  // Whether the well-formed `mutation` has no claim, and conflicts with one whose interval contains its version.
+  [[nodiscard]] bool refuses_write(ShardId shard_id, const MutationHeader& header, std::string_view mutation) const;
+
+  // Whether the list edit that raises `barrier` reads cells that are claimed at its version.
+  [[nodiscard]] bool refuses_edit(ShardId shard_id, const Barrier& barrier) const;
+
+  // Adds to `cells` those that are claimed at the version of `barrier`.
+  void find_claimed_cells(ShardId shard_id, const Barrier& barrier, Footprint& cells) const;
+
+ private:
+  using RowHash = uint32_t;
+  static constexpr RowHash kAnyRow = 0;  // Of a write that does not change exactly one row.
+
+  struct Entry {
+    Version version;
+    ClockMicros min_micros = 0;
+    uint64_t connection_id = 0;
+    uint32_t commutation_class = 0;
+    std::string mutation;   // Empty if it is too large.
+    std::string footprint;  // Serialized. Replaces an empty mutation.
+
+    [[nodiscard]] Footprint compute_footprint() const;
+    [[nodiscard]] size_t get_size_bytes() const;
+  };
+  using Key = std::tuple<ShardId, replication::PartitionHash, RowHash, ClockMicros>;  // Ends with Entry::version.
+  using Entries = std::multimap<Key, Entry>;
+  using EntryList = std::vector<const Entry*>;
+
+  struct EvictedClaim {
+    replication::PartitionHash partition = 0;
+    RowHash row = kAnyRow;
+    ClockMicros version_micros = 0;
+  };
+  struct EvictedClaims {
+    std::vector<EvictedClaim> claims;
+    ClockMicros max_micros = 0;
+    ClockMicros untracked_micros = 0;  // The highest version that has left `claims`.
+  };
+
+  static RowHash hash_changed_row(std::string_view mutation);
+  // Whether the order of `write` and any of `others` affects the data.
+  static bool has_conflict(const Entry& write, const EntryList& others);
+
+  // Returns the claims that may include `row`, and whose intervals overlap [min_micros, max_micros].
+  [[nodiscard]] EntryList find_overlaps(ShardId shard_id, replication::PartitionHash partition, RowHash row,
+                                        ClockMicros min_micros, ClockMicros max_micros) const;
+  [[nodiscard]] bool has_evicted_higher_claim(const Key& key) const;
+  void record_eviction(const Key& key);
+  void remove_old_entries();
+
+  Scheduler& scheduler_;
+  const size_t budget_bytes_;
+  size_t used_bytes_ = 0;
+  Entries entries_;
+  std::deque<std::pair<MonotonicTime, Entries::iterator>> expiries_;  // Ascending.
+  std::map<ShardId, EvictedClaims> evictions_;
+  bool is_expiry_scheduled_ = false;
+};
+
+// Returns the cells that the write of `claim` changes.
+Footprint compute_claimed_cells(const Claim& claim);
+
+}  // namespace tidemark::serial
