@@ -33,6 +33,6 @@ struct ListAccess {
   [[nodiscard]] bool reads_cells() const { return kind != Kind::kBlindWrite && kind != Kind::kPlainWrite; }
 };
 
-using ListAccesses = absl::InlinedVector<ListAccess, 2>;
+using ListAccesses = absl::InlinedVector<ListAccess, 1>;
 
 }  // namespace tidemark::cql

@@ -109,7 +109,7 @@ void ClientRequest::handle_enqueue() {
 }
 
 void ClientRequest::handle_dequeue() {
-  prefetch_objects(*sequence_id_);
+  prefetch_order();
   prefetch_bytes(get_body().data(), 3 * kCacheLineBytes);
   resumption_time_ = client->loop.scheduler.get_time();
   queue_delay_ = resumption_time_ - arrival_time;
@@ -156,7 +156,14 @@ absl::StatusOr<Duration> ClientRequest::check_timestamp(bool is_write) {
   return hold_time;
 }
 
-void ClientRequest::prefetch_state() const { prefetch_objects(*this, *sequence_id_); }
+void ClientRequest::prefetch_state() const {
+  prefetch_objects(*this);
+  prefetch_order();
+}
+
+void ClientRequest::prefetch_order() const { RequestSequencer::prefetch_request(sequence_id_); }
+
+void ClientRequest::prefetch_neighbors() const { RequestSequencer::prefetch_neighbors(sequence_id_); }
 
 void ClientRequest::charge_cost(int64_t cost) { client->loop.tenant_scheduler.charge_cost(*tenant, cost); }
 

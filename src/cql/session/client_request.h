@@ -50,6 +50,10 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   void send_refusal() override;
   [[nodiscard]] bool is_topology_query() const override;
 
+  // Prefetches the request's entries in the connection's order, and then those that their removal changes.
+  void prefetch_order() const;
+  void prefetch_neighbors() const;
+
   // Whether a statement whose table changed between its compilation and its execution may be compiled again.
   bool allow_retry() { return ++retry_count_ <= kMaxRetryCount; }
 

@@ -105,8 +105,9 @@ void Footprint::add_statement(const Statement& statement) {
 void Footprint::add_statement(const CompiledStatement& compiled) {
   if (compiled.dml != nullptr) return add_statement(*compiled.dml);
   const SchemaStatement& statement = *compiled.schema_statement;
-  schema_access = std::visit(AccessVisitor(), statement);
-  if (!schema_access) return;
+  std::optional<SchemaAccess> access = std::visit(AccessVisitor(), statement);
+  if (!access) return;
+  schema_access = std::make_shared<const SchemaAccess>(*std::move(access));
   (schema_access->action == kUse ? selects_keyspace : changes_schema) = true;
   const auto* alteration = std::get_if<AlterTableOptions>(&statement);
   affects_writes = (alteration != nullptr && (alteration->properties.contains("default_time_to_live") ||

@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -59,8 +59,8 @@ struct Footprint {
   bool is_conditional = false;
   bool writes_all_columns = false;  // Valid once the statement is parsed.
   bool may_write_any_table = false;
-  TableHashes tables;                         // Ascending.
-  std::optional<SchemaAccess> schema_access;  // Absent until the statement is parsed.
+  TableHashes tables;                                 // Ascending.
+  std::shared_ptr<const SchemaAccess> schema_access;  // Null until the statement is parsed.
 };
 
 }  // namespace tidemark::cql

@@ -16,6 +16,7 @@
 #include "cql/session/request_recorder.h"
 #include "cql/session/retained_definitions.h"
 #include "cql/session/session.h"
+#include "cql/session/write_responder.h"
 
 namespace tidemark::cql {
 
@@ -87,6 +88,7 @@ struct LoopState {
   SessionStatistics statistics;  // Without the parts that the members above keep.
   MemoryQueue memory_queue{scheduler, node.memory, std::bind_front(&Mailbox::post_task, mailbox)};
   RetainedDefinitions retained_definitions{node.memory};
+  WriteResponder write_responder{scheduler};  // Last, because its requests refer to the other members.
 };
 
 }  // namespace tidemark::cql

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <memory>
 #include <span>
 #include <utility>
 
@@ -22,12 +23,7 @@ class OrderedWrites {
   // Whether `position` and that of a write to one of the partitions have their versions against the order of arrival.
   [[nodiscard]] bool has_inversion(const Position& position, std::span<const uint64_t> partition_hashes) const {
     if (!is_below(position, max_position_)) return false;
-    const auto is_below_evicted_write = [&](uint64_t hash) {
-      const auto evicted = evicted_positions_.find(hash);
-      return evicted != evicted_positions_.end() && is_below(position, evicted->second);
-    };
-    if (is_below(position, max_evicted_position_) || std::ranges::any_of(partition_hashes, is_below_evicted_write))
-      return true;
+    if (evicted_ != nullptr && evicted_->has_higher_write(position, partition_hashes)) return true;
     return std::ranges::any_of(writes_, [&](const Write& write) {
       const Position& other = write.position;
       return other.request_index != position.request_index &&
@@ -53,14 +49,28 @@ class OrderedWrites {
   void shrink_writes(size_t max_count) {
     if (writes_.size() > max_count) evict_writes(writes_.size() - max_count, 0);
     writes_.shrink_to_fit();
-    for (const auto& [hash, position] : std::exchange(evicted_positions_, {}))
-      raise_position(max_evicted_position_, position);
+    if (evicted_ == nullptr) return;
+    for (const auto& [hash, position] : std::exchange(evicted_->positions, {}))
+      raise_position(evicted_->max_position, position);
   }
 
  private:
   struct Write {
     uint64_t partition_hash = 0;
     Position position;
+  };
+
+  // Both members hold the maxima of each member of a Position.
+  struct EvictedWrites {
+    [[nodiscard]] bool has_higher_write(const Position& position, std::span<const uint64_t> partition_hashes) const {
+      return is_below(position, max_position) || std::ranges::any_of(partition_hashes, [&](uint64_t hash) {
+               const auto evicted = positions.find(hash);
+               return evicted != positions.end() && is_below(position, evicted->second);
+             });
+    }
+
+    absl::flat_hash_map<uint64_t, Position> positions;  // By partition hash.
+    Position max_position;                              // Of the other evicted writes.
   };
 
   static bool is_below(const Position& position, const Position& max_position) {
@@ -73,18 +83,18 @@ class OrderedWrites {
   }
 
   void evict_writes(size_t count, size_t max_partition_count) {
+    if (evicted_ == nullptr) evicted_ = std::make_unique<EvictedWrites>();
+    auto& [positions, max_position] = *evicted_;
     for (const Write& write : std::span(writes_).first(count)) {
-      const bool has_entry =
-          evicted_positions_.size() < max_partition_count || evicted_positions_.contains(write.partition_hash);
-      raise_position(has_entry ? evicted_positions_[write.partition_hash] : max_evicted_position_, write.position);
+      const bool has_entry = positions.size() < max_partition_count || positions.contains(write.partition_hash);
+      raise_position(has_entry ? positions[write.partition_hash] : max_position, write.position);
     }
     writes_ = {writes_.begin() + count, writes_.end()};
   }
 
   absl::InlinedVector<Write, 1> writes_;
-  Position max_position_;                                      // These three are the maxima of each member.
-  absl::flat_hash_map<uint64_t, Position> evicted_positions_;  // By partition hash.
-  Position max_evicted_position_;                              // Of the other evicted writes.
+  Position max_position_;                   // The maxima of each member.
+  std::unique_ptr<EvictedWrites> evicted_;  // Null until the first eviction.
 };
 
 }  // namespace tidemark::cql

@@ -1,8 +1,11 @@
 #include "cql/session/request_sequencer.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <utility>
+
+#include "base/prefetch.h"
 
 namespace tidemark::cql {
 namespace {
@@ -114,6 +117,17 @@ RequestSequencer::RequestId RequestSequencer::add_request() {
   return request;
 }
 
+void RequestSequencer::prefetch_request(RequestId request_id) {
+  prefetch_bytes(std::bit_cast<const void*>(request_id), 1);
+  prefetch_objects(*request_id);
+}
+
+// An iterator is the address of its node's links.
+void RequestSequencer::prefetch_neighbors(RequestId request_id) {
+  prefetch_bytes(std::bit_cast<const void*>(std::prev(request_id)), 1);
+  prefetch_bytes(std::bit_cast<const void*>(std::next(request_id)), 1);
+}
+
 void RequestSequencer::set_footprint(RequestId request_id, Footprint footprint) {
   Request& request = *request_id;
   request.footprint = std::move(footprint);
@@ -219,8 +233,8 @@ bool RequestSequencer::has_conflict(const Request& later, Stage stage, const Lis
     case Stage::kExecution:
       break;
   }
-  const std::optional<SchemaAccess>& change = later.footprint.schema_access;
-  if (!change) return affects_write(earlier.footprint, later.footprint);
+  const SchemaAccess* change = later.footprint.schema_access.get();
+  if (change == nullptr) return affects_write(earlier.footprint, later.footprint);
   if (later.footprint.selects_keyspace && earlier.footprint.selects_keyspace) return true;
   if (earlier.footprint.changes_schema)
     return !earlier.footprint.schema_access || has_schema_conflict(*change, *earlier.footprint.schema_access);
@@ -241,8 +255,8 @@ bool RequestSequencer::has_schema_conflict(const SchemaAccess& later, const Sche
 void RequestSequencer::remove_request(RequestId request_id, const Result& result) {
   Request& request = *request_id;
   if (request.barrier_key) barriers_.erase({*request.barrier_key, request.index});
-  const std::optional<SchemaAccess>& change = request.footprint.schema_access;
-  const bool is_truncation = change && change->action == kTruncate;
+  const SchemaAccess* change = request.footprint.schema_access.get();
+  const bool is_truncation = change != nullptr && change->action == kTruncate;
   if (result.keyspace) keyspace_ = std::make_shared<const std::string>(*result.keyspace);
   if (result.keyspace || is_truncation) {
     for (auto later = std::next(request_id); later != requests_.end(); ++later) {
@@ -250,7 +264,7 @@ void RequestSequencer::remove_request(RequestId request_id, const Result& result
       later->context.follows_truncation |= is_truncation;
     }
   }
-  if (change) record_existence(*change, result.object_exists);
+  if (change != nullptr) record_existence(*change, result.object_exists);
   std::vector<Task> waiters = std::move(request.waiters);
   requests_.erase(request_id);
   run_waiters(waiters);

@@ -71,6 +71,10 @@ class RequestSequencer {
 
   [[nodiscard]] static const Context& get_context(RequestId request_id) { return request_id->context; }
 
+  static void prefetch_request(RequestId request_id);
+  // Prefetches what remove_request changes of the adjacent requests.
+  static void prefetch_neighbors(RequestId request_id);
+
   // That of the last USE that has been answered.
   [[nodiscard]] const std::string& get_keyspace() const { return *keyspace_; }
 

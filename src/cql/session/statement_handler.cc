@@ -228,13 +228,14 @@ bool try_send_write(RequestPointer& request) {
   return client.loop.engine.try_send_write(*request, statement.dml, message.options, [&request](SentWrite sent) {
     request->sent_write = std::move(sent);
     request->retain_body();
-    return Callback<replication::WriteResult>([request = std::move(request)](replication::WriteResult result) mutable {
-      request->prefetch_state();
-      if (result.outcome == replication::Outcome::kSuccess) [[likely]] {
-        return request->send_response(Opcode::kResult, kVoidResultBody);
-      }
-      start_coroutine(serve_failed_write(std::move(request), std::move(result)));
-    });
+    WriteResponder& responder = request->client->loop.write_responder;
+    return Callback<replication::WriteResult>(
+        [request = std::move(request), &responder](replication::WriteResult result) mutable {
+          if (result.outcome == replication::Outcome::kSuccess) [[likely]] {
+            return responder.add_request(std::move(request));
+          }
+          start_coroutine(serve_failed_write(std::move(request), std::move(result)));
+        });
   });
 }
 
