@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `FinalizedSchemaRaceTest.RoleCannotPreventItsRestriction` in `tests/unit/cql/schema_race_test.cc`
+- **Test:** `RoleCannotPreventItsRestriction` and `RoleCannotPreventItsSlowRestriction` in `tests/unit/cql/schema_race_test.cc`; the latter is an expected failure in format 5
 
 ## Symptom
 

@@ -100,8 +100,12 @@ TEST_F(ConnectionOrderTest, OnlyUnstampedRequestHasUncertainArrival) {
   EXPECT_TRUE(assigned.has_uncertain_arrival());
   EXPECT_TRUE(assigned.is_certain());
   EXPECT_EQ(assigned.version.clock_micros - assigned.min_version_micros, 200'000);
-  EXPECT_FALSE(receive_request(std::nullopt, 20ms)->get_version().value().has_uncertain_arrival());
-  EXPECT_FALSE(receive_request(read_timestamp(), 200ms)->get_version().value().has_uncertain_arrival());
+  const clock::AssignedVersion prompt = receive_request(std::nullopt, 20ms)->get_version().value();
+  EXPECT_FALSE(prompt.has_uncertain_arrival());
+  EXPECT_TRUE(prompt.is_certain());
+  const clock::AssignedVersion stamped = receive_request(read_timestamp(), 200ms)->get_version().value();
+  EXPECT_FALSE(stamped.has_uncertain_arrival());
+  EXPECT_TRUE(stamped.is_certain());
 }
 
 }  // namespace

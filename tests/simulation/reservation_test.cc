@@ -20,6 +20,11 @@ using testing::IsEmpty;
 constexpr AttributeId kStateAttribute = 1;
 constexpr AttributeId kCustomerAttribute = 2;
 constexpr uint32_t kCoordinatorId = 6;
+// A lease begins up to one round trip before its grant is known.
+constexpr Duration kMinRemainingLease = serial::kReservationLease - 200ms;
+// After the short hold, only the release lets a write finish within the lease. The long one ends shortly before it.
+constexpr Duration kShortHold = 400ms;
+constexpr Duration kLongHold = serial::kReservationLease - 400ms;
 
 void set_customer(MutationBuilder& builder) { builder.set_cell(kCustomerAttribute, "bob"); }
 
@@ -98,19 +103,20 @@ class ReservationTest : public SerialClusterInEachFormat {
     return simulator_.get_time() - start_time;
   }
 
-  // Starts ship_order, and expects it to wait until `reservation` is released, and to finish within its lease.
-  void expect_shipping_after_release(serial::ReservationResult reservation, uint64_t tested_column_mask = 0) {
+  // Starts ship_order, and expects it to wait until `reservation` is released after `hold_duration`. Returns how long
+  // it took.
+  Duration measure_shipping_after_release(serial::ReservationResult reservation, Duration hold_duration,
+                                          uint64_t tested_column_mask = 0) {
     std::optional<serial::SerialResult> result;
     start_shipping([&result](serial::SerialResult value) { result = std::move(value); }, tested_column_mask);
     const Duration start_time = simulator_.get_time();
-    simulator_.run_for(400ms);
+    simulator_.run_for(hold_duration);
     EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
     EXPECT_FALSE(result.has_value());
     reservation.release_cells(false);
     simulator_.run_until([&result] { return result.has_value(); }, 10s);
     EXPECT_TRUE(result.value().is_applied);
-    // The lease began up to one round trip before `start_time`.
-    EXPECT_LT(simulator_.get_time() - start_time, serial::kReservationLease - 200ms);
+    return simulator_.get_time() - start_time;
   }
 
   std::vector<std::string> read_values() {
@@ -167,7 +173,12 @@ TEST_P(ReservationTest, ConditionWaitsForBatchOfCrashedCoordinator) {
 }
 
 TEST_P(ReservationTest, ConditionAppliesAfterRelease) {
-  expect_shipping_after_release(reserve_cells(make_deletion(assign_version())));
+  EXPECT_LT(measure_shipping_after_release(reserve_cells(make_deletion(assign_version())), kShortHold),
+            kMinRemainingLease);
+}
+
+TEST_P(ReservationTest, ConditionWaitsThroughoutLease) {
+  measure_shipping_after_release(reserve_cells(make_deletion(assign_version())), kLongHold);
 }
 
 TEST_P(ReservationTest, ReleaseReachesAcceptorAfterPartition) {
@@ -246,8 +257,14 @@ TEST_P(ReservationTest, OvertakenWriteIsRefusedForTestedColumn) {
 }
 
 TEST_P(ReservationTest, ConditionWaitsForReservationOfTestedColumn) {
-  expect_shipping_after_release(reserve_cells(make_mutation(assign_version(), set_customer)),
-                                serial::get_column_bit(kCustomerAttribute));
+  EXPECT_LT(measure_shipping_after_release(reserve_cells(make_mutation(assign_version(), set_customer)), kShortHold,
+                                           serial::get_column_bit(kCustomerAttribute)),
+            kMinRemainingLease);
+}
+
+TEST_P(ReservationTest, ConditionWaitsThroughoutLeaseOfTestedColumn) {
+  measure_shipping_after_release(reserve_cells(make_mutation(assign_version(), set_customer)), kLongHold,
+                                 serial::get_column_bit(kCustomerAttribute));
 }
 
 TEST_P(ReservationTest, ReaderSeesLowerBallotThatWasUndecided) {

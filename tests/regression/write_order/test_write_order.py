@@ -4,6 +4,7 @@ import struct
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 from cassandra import ConsistencyLevel
@@ -20,6 +21,9 @@ from support.item_table import (
 from support.native_client import ErrorCode, Opcode, encode_long_string
 from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
+from support.waiting import wait_until
+
+MAX_TIMELY_AGE_MICROS = 25_000  # timely_age_ms, less a margin for the difference of the cluster time.
 
 
 @pytest.fixture(scope="module")
@@ -169,30 +173,38 @@ def test_write_that_a_newer_one_has_overtaken_is_refused(shared_cluster: LocalCl
     check_promise(run_statement(shared_cluster, 1, make_select(17)), [("newer",)], "the value")
 
 
+def try_tied_delete(deleter: StampedClient, inserter: StampedClient, key: int, is_insert_late: bool) -> bool:
+    """Sends a DELETE and an INSERT with one timestamp. Returns False if a measured stall explains a refused DELETE."""
+    timestamp_micros = get_wall_micros()
+    # Release 0.5 raised the version of each further request with the same timestamp.
+    for _ in range(3):
+        send_read(inserter, timestamp_micros)
+    deletion = deleter.send_statement(make_delete(key), timestamp_micros=timestamp_micros)
+    # This read follows the DELETE to its replica, so the time of its answer bounds the DELETE's age there.
+    probe = deleter.send_statement(make_select(key), ConsistencyLevel.LOCAL_ONE, timestamp_micros)
+    if is_insert_late:
+        deletion.result(30)  # Nothing can overtake it.
+    insertion = inserter.send_statement(make_insert(key, "tied"), timestamp_micros=timestamp_micros)
+    get_outcome(probe)
+    max_age_micros = get_wall_micros() - timestamp_micros
+    get_outcome(insertion)
+    outcome = get_outcome(deletion)
+    if max_age_micros > MAX_TIMELY_AGE_MICROS and "was delayed" in str(outcome):
+        return False  # K1122: the INSERT has overtaken a late DELETE.
+    check_promise(outcome, ACKNOWLEDGED, f"the answer to a DELETE with max_age_micros={max_age_micros}")
+    return True
+
+
 @pytest.mark.parametrize("is_insert_late", [False, True])
 def test_delete_beats_insert_with_the_same_timestamp(shared_cluster: LocalCluster, is_insert_late: bool) -> None:
     """K381. The two use different nodes, or the insert follows the delete's answer as a speculative attempt does."""
-    deleted_keys = []
+    keys = range(100, 112)
     with ExitStack() as stack:
         clients = [stack.enter_context(StampedClient(node)) for node in shared_cluster.nodes]
-        for key in range(100, 112):
+        for key in keys:
             deleter, inserter = clients[key % 3], clients[(key + 1 + key // 3 % 2) % 3]
-            timestamp_micros = get_wall_micros()
-            # Release 0.5 raised the version of each further request with the same timestamp.
-            for _ in range(3):
-                send_read(inserter, timestamp_micros)
-            deletion = deleter.send_statement(make_delete(key), timestamp_micros=timestamp_micros)
-            if is_insert_late:
-                deletion.result(30)
-            get_outcome(inserter.send_statement(make_insert(key, "tied"), timestamp_micros=timestamp_micros))
-            outcome = get_outcome(deletion)
-            if outcome == ACKNOWLEDGED:
-                deleted_keys.append(key)
-            else:  # A stall has made it late, and the insert has overtaken it.
-                check_promise("was delayed" in str(outcome), True, f"the error {outcome} is that of a late write")
-    assert deleted_keys
-    remaining_keys = [key for key in deleted_keys if run_statement(shared_cluster, 0, make_select(key))]
-    check_promise(remaining_keys, [], "the deleted rows")
+            wait_until(partial(try_tied_delete, deleter, inserter, key, is_insert_late), f"key {key} is deleted")
+    check_promise([key for key in keys if run_statement(shared_cluster, 0, make_select(key))], [], "the deleted rows")
 
 
 def test_tied_writes_of_a_connection_are_ordered_as_sent_or_refused(shared_cluster: LocalCluster) -> None:

@@ -52,7 +52,11 @@ class SchemaRaceTest : public testing::Test {
         .role = logins_.at(role_name),
         .topology = std::make_shared<const Topology>(make_test_topology(3)),
         .superuser_name = "admin",
-        .hash_password = [](std::string password, auto on_hashed) { on_hashed(std::move(password)); }});
+        .hash_password = [this](std::string password, auto on_hashed) {
+          if (password != "slow") return on_hashed(std::move(password));
+          cluster_.schedule_task(800ms,
+                                 [password, on_hashed = std::move(on_hashed)]() mutable { on_hashed(password); });
+        }});
     Result& result = results_.emplace_back();
     start_coroutine(execute_operation(operations_.emplace_back(operation)),
                     [&result, on_done](const absl::StatusOr<QueryResult>& value) {
@@ -139,6 +143,52 @@ class SchemaRaceTest : public testing::Test {
     cluster_.run_for(1ms);
     cluster_.stop_node(5);
     cluster_.start_node(5);
+  }
+
+  // Restricts roles that repeat statements about themselves, and describes each restriction that fails.
+  std::vector<std::string> collect_failed_restrictions() {
+    std::vector<std::string> failures;
+    for (const char* own_text : {"GRANT ALL ON KEYSPACE shop TO {}", "ALTER ROLE {} WITH PASSWORD = 'secret'"}) {
+      for (const char* text :
+           {"DROP ROLE {}", "REVOKE ALL ON KEYSPACE shop FROM {}", "ALTER ROLE {} WITH LOGIN = false"}) {
+        const std::string name = create_tenant();
+        for (int index = 0; index < 8; ++index) {
+          repeat_statement(0, name, fmt::format(fmt::runtime(own_text), name));
+          cluster_.run_for(130ms);
+        }
+        const absl::Status status = run_statement(5, "admin", fmt::format(fmt::runtime(text), name));
+        if (!status.ok()) failures.push_back(fmt::format("{} beside {}: {}", text, own_text, status.ToString()));
+        stop_repetitions();
+      }
+    }
+    return failures;
+  }
+
+  // Disables the login of a role that changes its password while the superuser's statement is hashing one.
+  absl::Status run_slow_restriction() {
+    const std::string name = create_tenant();
+    const Result& restriction =
+        start_statement(5, "admin", fmt::format("ALTER ROLE {} WITH PASSWORD = 'slow' AND LOGIN = false", name));
+    cluster_.run_for(300ms);
+    EXPECT_EQ(run_statement(0, name, fmt::format("ALTER ROLE {} WITH PASSWORD = 'secret'", name)), absl::OkStatus());
+    return await_status(restriction);
+  }
+
+  void expect_refusal_of_stalled_password_change() {
+    const std::string name = create_tenant();
+    const auto alter_password = [&](const char* password) {
+      return fmt::format("ALTER ROLE {} WITH PASSWORD = '{}'", name, password);
+    };
+    const Result& stalled = start_statement(5, name, alter_password("old"));
+    catalog::ResultCallback<std::string> resume_statement;
+    operations_.back()->hash_password = [&](const std::string& /*password*/, auto on_hashed) {
+      resume_statement = std::move(on_hashed);
+    };
+    cluster_.run_for(400ms);
+    ASSERT_EQ(run_statement(3, name, alter_password("new")), absl::OkStatus());
+    resume_statement(std::string("old"));
+    EXPECT_EQ(get_error_code(await_status(stalled)), ErrorCode::kWriteTimeout);
+    EXPECT_EQ(load_role(name).value()->descriptor.password_hash(), "new");
   }
 
   bool is_refused(uint64_t object_id, uint64_t revision) { return cluster_.is_refused(1, {object_id, 1}, revision); }
@@ -272,37 +322,29 @@ TEST_F(SchemaRaceTest, GrantsOfSuperusersDoNotStarveAChangeOfPassword) {
 }
 
 // F23.
-TEST_F(FinalizedSchemaRaceTest, RoleCannotPreventItsRestriction) {
-  for (const char* own_text : {"GRANT ALL ON KEYSPACE shop TO {}", "ALTER ROLE {} WITH PASSWORD = 'secret'"}) {
-    for (const char* text :
-         {"DROP ROLE {}", "REVOKE ALL ON KEYSPACE shop FROM {}", "ALTER ROLE {} WITH LOGIN = false"}) {
-      const std::string name = create_tenant();
-      for (int index = 0; index < 8; ++index) {
-        repeat_statement(0, name, fmt::format(fmt::runtime(own_text), name));
-        cluster_.run_for(130ms);
-      }
-      EXPECT_EQ(run_statement(5, "admin", fmt::format(fmt::runtime(text), name)), absl::OkStatus())
-          << text << " beside " << own_text;
-      stop_repetitions();
-    }
-  }
+TEST_F(SchemaRaceTest, RoleCannotPreventItsRestriction) {
+  EXPECT_THAT(collect_failed_restrictions(), testing::IsEmpty());
 }
 
+TEST_F(FinalizedSchemaRaceTest, RoleCannotPreventItsRestriction) {
+  EXPECT_THAT(collect_failed_restrictions(), testing::IsEmpty());
+}
+
+// The tolerance for a slow restriction needs format 6 (K1227).
+TEST_F(SchemaRaceTest, RoleCannotPreventItsSlowRestriction) {
+  const absl::Status status = run_slow_restriction();
+  EXPECT_THAT(status.ToString(), testing::AnyOf("OK", HasSubstr("could undo a later change")));
+  test::expect_open_bug("F23", status.ok());
+}
+
+TEST_F(FinalizedSchemaRaceTest, RoleCannotPreventItsSlowRestriction) {
+  EXPECT_EQ(run_slow_restriction(), absl::OkStatus());
+}
+
+TEST_F(SchemaRaceTest, StalledStatementOfATenantDoesNotUndoItsLaterOne) { expect_refusal_of_stalled_password_change(); }
+
 TEST_F(FinalizedSchemaRaceTest, StalledStatementOfATenantDoesNotUndoItsLaterOne) {
-  const std::string name = create_tenant();
-  const auto alter_password = [&](const char* password) {
-    return fmt::format("ALTER ROLE {} WITH PASSWORD = '{}'", name, password);
-  };
-  const Result& stalled = start_statement(5, name, alter_password("old"));
-  catalog::ResultCallback<std::string> resume_statement;
-  operations_.back()->hash_password = [&](const std::string& /*password*/, auto on_hashed) {
-    resume_statement = std::move(on_hashed);
-  };
-  cluster_.run_for(400ms);
-  ASSERT_EQ(run_statement(3, name, alter_password("new")), absl::OkStatus());
-  resume_statement(std::string("old"));
-  EXPECT_EQ(get_error_code(await_status(stalled)), ErrorCode::kWriteTimeout);
-  EXPECT_EQ(load_role(name).value()->descriptor.password_hash(), "new");
+  expect_refusal_of_stalled_password_change();
 }
 
 // F24.
