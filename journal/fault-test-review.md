@@ -279,9 +279,16 @@ Another model made these changes. Nobody has reviewed them.
 | 9 | Restored | As proposed | Both formats pass |
 | 10 | Restored | As proposed | Both cases fail as expected |
 
-Three later changes have had no second reader. `test_driver_learns_of_objects_that_precede_the_grant` runs the Python driver with one executor thread: with two, the driver itself
-discarded a table in 9 of 56 runs. `test_delete_beats_insert_with_the_same_timestamp` accepts the refusal of a `DELETE` that a stall has made late (K1122). Three archiver tests
-force a base copy by disabling the history (K1326).
+Three archiver tests force a base copy by disabling the history (K1326). A second reader, a model, checked the later changes to tests and found five weaker checks.
+Another model restored them, and those restorations have had no second reader.
+
+| Check | What was weaker | Outcome |
+| --- | --- | --- |
+| `schema_race_test.cc` | `StalledStatementOfATenantDoesNotUndoItsLaterOne` and `RoleCannotPreventItsRestriction` ran only in format 6. | **Restored**: both run and pass in formats 5 and 6. The second does not show the gap of K1227, also not with 1 to 16 connections that start 10 to 300 ms apart. The new `RoleCannotPreventItsSlowRestriction` does, as an expected failure of F23 in format 5. |
+| `test_delete_beats_insert_with_the_same_timestamp` | 11 of 12 deletes could be refused. | **Restored**: all 12 must be acknowledged. A pair is repeated only if the insert did not wait for the delete's answer, and a read behind the delete was answered over 25 ms after their timestamp. That took 1 to 9 ms in one run. |
+| `test_driver_learns_of_objects_that_precede_the_grant` | One executor thread hid that the driver discarded a table in 9 of 56 runs. | **Restored** to two threads, with a further case that forces the race. It failed until the fix of [K1470](bugs/K1470-python-discards-granted-table.md). |
+| `reservation_test.cc` | A condition had to wait for 400 ms instead of 800 ms. | **Restored** as two further tests. Those with 400 ms remain, because only they show that a release ends the wait before the lease does. |
+| `connection_order_test.cc` | No `is_certain()` for the request with 20 ms of uncertainty, or for the stamped one. | **Restored.** |
 
 A run of random seeds found one violation that concerns none of these rows and has no diagnosis. In `cql` seed 10017614 on `b2387cfb`,
 a client whose clock is 1.9 s behind writes a cell with a TTL of 1 s after an outage. A read returns it 1.5 s after

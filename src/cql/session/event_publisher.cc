@@ -194,11 +194,17 @@ void EventPublisher::announce_object(const Announcement& announcement, Target ta
                                      const std::string& object_name) {
   const std::shared_ptr<ClientState> client = announcement.client.lock();
   if (client == nullptr || client->is_closed()) return;
-  publish_schema_event(*client, {.change = catalog::SchemaEvent::Change::kCreated,
-                                 .target = target,
-                                 .keyspace_name = announcement.keyspace_names.back(),
-                                 .keyspace_id = keyspace_id,
-                                 .object_name = object_name});
+  catalog::SchemaEvent event{.change = catalog::SchemaEvent::Change::kCreated,
+                             .target = target,
+                             .keyspace_name = announcement.keyspace_names.back(),
+                             .keyspace_id = keyspace_id,
+                             .object_name = object_name};
+  publish_schema_event(*client, event);
+  if (target != Target::kKeyspace) return;
+  // K1470: the Python driver handles events in order on two threads, and discards an object of an unknown keyspace.
+  // With two different events for the keyspace, one has been handled before a thread is free for its objects.
+  event.change = catalog::SchemaEvent::Change::kUpdated;
+  publish_schema_event(*client, event);
 }
 
 void EventPublisher::publish_schema_event(ClientState& client, const catalog::SchemaEvent& event) {

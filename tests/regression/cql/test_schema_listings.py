@@ -4,6 +4,7 @@ import time
 from contextlib import suppress
 
 import pytest
+from cassandra.metadata import SchemaParserV22
 from cassandra.query import SimpleStatement
 
 from support.cluster import REPLICATION, LocalCluster
@@ -50,16 +51,26 @@ def test_driver_learns_of_granted_keyspace(new_cluster: LocalCluster, is_connect
     check_promise(has_table(), True, "the driver's metadata has archive.orders")
 
 
+@pytest.mark.parametrize("keyspace_delay_seconds", [0, 0.5])
 @pytest.mark.parametrize("resource", ["KEYSPACE archive", "ALL KEYSPACES"])
-def test_driver_learns_of_objects_that_precede_the_grant(new_cluster: LocalCluster, resource: str) -> None:
+def test_driver_learns_of_objects_that_precede_the_grant(
+    new_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, resource: str, keyspace_delay_seconds: float
+) -> None:
+    """With the delay, the driver's query of a keyspace ends after any concurrent query of a table (K1470)."""
+    get_keyspace = SchemaParserV22.get_keyspace
+
+    def get_delayed_keyspace(parser: SchemaParserV22, keyspaces: object, keyspace: str) -> object:
+        time.sleep(keyspace_delay_seconds)
+        return get_keyspace(parser, keyspaces, keyspace)
+
+    monkeypatch.setattr(SchemaParserV22, "get_keyspace", get_delayed_keyspace)
     new_cluster.start(auth=True)
     superuser = new_cluster.connect_node(0)
     superuser.execute(f"CREATE KEYSPACE archive WITH replication = {REPLICATION}")
     superuser.execute("CREATE TYPE archive.address (city text)")
     superuser.execute("CREATE TABLE archive.orders (id int PRIMARY KEY)")
     tenant = create_tenant(superuser)
-    # With two threads, the driver discards a table whose query ends before that of its keyspace.
-    session = new_cluster.connect_node(0, tenant.credentials, idle_heartbeat_interval=2, executor_threads=1)
+    session = new_cluster.connect_node(0, tenant.credentials, idle_heartbeat_interval=2)
     metadata = session.cluster.metadata
     assert "archive" not in metadata.keyspaces
     superuser.execute(f"GRANT SELECT ON {resource} TO {tenant.name}")
