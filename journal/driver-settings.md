@@ -41,3 +41,28 @@ the 1,900 that the page lacked. It also cut a small result short without any fau
 
 A look-up now reads twice the shards that fill its page at the density of matches so far. With that, the scripts of F18 and F19 pass with the old settings, unless a node
 pauses. The first page at `QUORUM` still reads all shards at once, because a selective look-up would otherwise take three round trips between regions instead of one.
+
+## Preparing beside a paused node
+
+[K1238](bugs/K1238-paused-node-blocks-prepare.md) proposed one remedy for all drivers: prepare on one node, with a short timeout. Only Java offers both. Rejected options were judged from the drivers' source, unless they have figures.
+
+| Driver | Chosen | Rejected |
+| --- | --- | --- |
+| Python | A further `prepare` on a thread every 200 ms. The winner keeps the others' results: the driver's weak map holds the last one, and a batch cannot be prepared again without it. | A short timeout: `default_timeout` cannot be set beside execution profiles. |
+| Java | A derived profile with a timeout that doubles from 200 ms, so that a slow `PREPARE` still ends | Concurrent attempts: a late answer replaces the weakly held data for preparing again, and after a garbage collection `Unprepared` would fail the call. |
+| Node.js | The policy starts the plan of a `PREPARE` with the node that answered a speculated query. | A short `socketOptions.readTimeout` also limits logins, heartbeats and schema queries. A second call waits for the first call's `PREPARE`. |
+| gocql | Routing gets 200 ms, and the call then uses the round robin. | Repeating the routing until it succeeds took up to 404, 403 and 1,006 ms, because it draws the node at random each time. |
+| Rust | `Session::prepare` in the background, and `query_single_page` until it returns | A host filter helps only beside other regions' nodes. A keepalive of 1 s would close connections from which a busy node has stopped reading. |
+
+The first use of 20 new texts, in ms: the maximum of each of three runs. Six nodes without a WAN and all five clients shared two cores. The clients also wrote to the partition, which delayed some reads by 30 ms.
+With the old settings and the test's timeouts, the first statement beside the paused local node failed after 10 s in Python, and had no answer after 25 s in the other four.
+
+| Driver | No fault | Paused node of the region | Paused node of another region |
+| --- | --- | --- | --- |
+| Python | 42, 45, 47 | 237, 239, 235 | 41, 46, 39 |
+| Java | 43, 47, 63 | 274, 314, 259 | 49, 43, 43 |
+| Node.js | 41, 44, 41 | 231, 224, 224 | 43, 46, 41 |
+| gocql | 35, 28, 34 | 403, 417, 413 | 204, 213, 222 |
+| Rust | 38, 39, 45 | 211, 210, 216 | 43, 41, 37 |
+
+The first version of the test never sent a `PREPARE` of Java to the paused node: two nodes and two requests per statement kept the round robin in phase. It now sends an odd number.

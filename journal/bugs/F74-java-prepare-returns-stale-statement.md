@@ -14,4 +14,4 @@ The driver caches prepared statements by their `SimpleStatement`, until a garbag
 
 ## Fix
 
-`prepareAgain` gives the `SimpleStatement` a new timestamp, which is part of the cache key and which bound statements do not inherit.
+`prepareStatement` gives the `SimpleStatement` a new timestamp, which is part of the cache key and which bound statements do not inherit.

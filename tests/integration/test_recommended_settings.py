@@ -1,4 +1,4 @@
-"""The code of docs/drivers.md gives right answers with slow pages and failing nodes: F18 to F21, and F71 to F74."""
+"""The code of docs/drivers.md gives right answers with slow pages and failing nodes: F18 to F21, F71 to F74."""
 
 import itertools
 import os
@@ -16,7 +16,7 @@ from cassandra.query import SimpleStatement
 
 from drivers.python.recommended_settings import connect
 from support.cluster import REPLICATION, ROOT_DIRECTORY, LocalCluster
-from support.recommended_clients import RECOMMENDED_COMMANDS, execute_in_all, start_clients
+from support.recommended_clients import RECOMMENDED_COMMANDS, RecommendedClient, execute_in_all, start_clients
 from support.waiting import wait_until
 
 ROW_COUNT = 11_000  # Three pages.
@@ -24,6 +24,9 @@ BATCH_SIZE = 500
 EAST_INDEXES = (0, 3)
 # A round trip between regions then outlasts both speculative attempts' delays.
 WAN_DELAY_MILLIS = 230
+# Below every timeout and heartbeat of the clients, so that only the node's answer could end a wait for it earlier.
+BLOCKED_SECONDS = 25
+NEW_STATEMENT_COUNT = 12
 SELECT = "SELECT id FROM app.parcels WHERE depot = ?"
 INSERT = "INSERT INTO app.parcels (depot, id) VALUES (?, 0)"
 SOURCE_FILES = {
@@ -98,6 +101,55 @@ def test_paused_node_fails_no_page_and_no_write(new_cluster: LocalCluster, sessi
         new_cluster.pause_nodes(0)
         check_parcels(execute_in_all(clients, "read", depot, SELECT))
         check_successes(execute_in_all(clients, "write", depot, INSERT))
+
+
+def execute_unless_blocked(
+    clients: dict[str, RecommendedClient], command: str, key: int, statement: str
+) -> dict[str, str]:
+    """As execute_in_all, but a client without an answer after BLOCKED_SECONDS has the answer "blocked"."""
+    for client in clients.values():
+        client.send_command(command, key, statement)
+    deadline = time.monotonic() + BLOCKED_SECONDS
+    return {
+        language: client.read_answer() if client.has_answer(max(0, deadline - time.monotonic())) else "blocked"
+        for language, client in clients.items()
+    }
+
+
+@pytest.mark.parametrize("paused_index", [0, 2], ids=["contact node", "other region"])
+def test_new_statements_complete_beside_paused_node(
+    new_cluster: LocalCluster, session: Session, paused_index: int
+) -> None:
+    """K1238. The attempts that the node answers after the pause, some with Unprepared, must not undo a later DELETE."""
+    depot = next(generate_keys(new_cluster, session, 0))
+    with start_clients(new_cluster) as clients:
+        check_successes(execute_in_all(clients, "write", depot, INSERT))
+        new_cluster.pause_nodes(paused_index)
+        for parcel_id in range(1, NEW_STATEMENT_COUNT + 1):
+            # With an even number of requests per iteration, a round robin could avoid the paused node for each PREPARE.
+            check_successes(execute_unless_blocked(clients, "write", depot, INSERT))
+            insert = f"INSERT INTO app.parcels (depot, id) VALUES (?, {parcel_id})"
+            check_successes(execute_unless_blocked(clients, "write", depot, insert))
+            answers = execute_unless_blocked(clients, "read", depot, f"{SELECT} AND id = {parcel_id}")
+            assert answers == dict.fromkeys(clients, str(parcel_id))
+        session.execute(f"DELETE FROM app.parcels WHERE depot = {depot}")
+        new_cluster.resume_nodes(paused_index)
+        for parcel_id in range(1, NEW_STATEMENT_COUNT + 1):
+            answers = execute_in_all(clients, "read", depot, f"{SELECT} AND id >= {parcel_id}")
+            assert answers == dict.fromkeys(clients, "")
+
+
+def test_statement_that_a_node_has_not_prepared_executes_once(new_cluster: LocalCluster, session: Session) -> None:
+    """Each client has its own text, which it prepares on one node of east and then executes on both."""
+    session.execute("CREATE TABLE app.scans (id int PRIMARY KEY, total counter)")
+    keys = [next(generate_keys(new_cluster, session, index)) for index in EAST_INDEXES]
+    increments = {language: 10**index for index, language in enumerate(RECOMMENDED_COMMANDS)}
+    with start_clients(new_cluster) as clients:
+        for key, (language, increment) in itertools.product(keys, increments.items()):
+            update = f"UPDATE app.scans SET total = total + {increment} WHERE id = ?"
+            assert clients[language].execute_command("execute", key, update) == "ok", language
+    totals = session.execute(SimpleStatement("SELECT * FROM app.scans", consistency_level=ConsistencyLevel.QUORUM))
+    assert dict(totals) == dict.fromkeys(keys, sum(increments.values()))
 
 
 def test_failed_speculative_attempt_fails_no_call(new_cluster: LocalCluster, session: Session) -> None:

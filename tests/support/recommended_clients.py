@@ -11,6 +11,7 @@ prepare-again: replaces the Java client's prepared statement. Prints "ok".
 """
 
 import os
+import select
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator
@@ -41,6 +42,10 @@ class RecommendedClient:
         line = self._output.readline()
         assert line, "the client has exited"
         return line.strip()
+
+    def has_answer(self, timeout_seconds: float) -> bool:
+        """Waits for the answer to the only pending command."""
+        return bool(select.select([self._output], [], [], timeout_seconds)[0])
 
     def execute_command(self, command: str, key: int, statement: str) -> str:
         self.send_command(command, key, statement)

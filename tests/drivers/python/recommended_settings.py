@@ -1,6 +1,7 @@
 """The Python settings of docs/drivers.md."""
 
 from collections.abc import Iterator
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from copy import copy
 from queue import SimpleQueue
 from typing import Any
@@ -16,7 +17,7 @@ from cassandra.policies import (
 )
 from cassandra.pool import Host
 from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage
-from cassandra.query import BoundStatement, Statement
+from cassandra.query import BoundStatement, PreparedStatement, Statement
 
 
 class RepeatingPolicy(TokenAwarePolicy):
@@ -54,10 +55,23 @@ def connect(hosts: list[str], port: int) -> Session:
         port,
         execution_profiles={EXEC_PROFILE_DEFAULT: profile},
         idle_heartbeat_interval=1,  # An idle session notices a closed connection only at a heartbeat.
+        prepare_on_all_hosts=False,
         reconnection_policy=ConstantReconnectionPolicy(1, max_attempts=None),
     ).connect()
     session.add_request_init_listener(record_pages)
     return session
+
+
+def prepare_statement(session: Session, text: str) -> PreparedStatement:
+    """Speculates, which the driver does not for a PREPARE. Each attempt goes to the next node."""
+    executor = ThreadPoolExecutor(max_workers=8)
+    attempts = [executor.submit(session.prepare, text)]
+    while not (finished := wait(attempts, timeout=0.2, return_when=FIRST_COMPLETED).done):
+        attempts.append(executor.submit(session.prepare, text))
+    executor.shutdown(wait=False, cancel_futures=True)
+    statement = finished.pop().result()
+    statement.attempts = attempts  # To prepare a batch again, the driver needs the last result, which it holds weakly.
+    return statement
 
 
 def write_idempotent(session: Session, statement: BoundStatement) -> None:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,16 @@ import (
 type regionPolicy struct{ gocql.HostSelectionPolicy }
 
 func (policy regionPolicy) Pick(query gocql.ExecutableQuery) gocql.NextHost {
+	// To route a new statement, gocql prepares it on a random node of any region,
+	// without speculation. After this timeout, the call is not token-aware.
+	routing, cancel := context.WithTimeout(query.Context(), 200*time.Millisecond)
+	defer cancel()
+	switch statement := query.(type) {
+	case *gocql.Query:
+		query = statement.WithContext(routing)
+	case *gocql.Batch:
+		query = statement.WithContext(routing)
+	}
 	nextHost, passCount := policy.HostSelectionPolicy.Pick(query), 0
 	return func() gocql.SelectedHost {
 		for ; passCount < 8; passCount++ {

@@ -13,10 +13,11 @@ public final class RecommendedClient {
 
   private static String executeCommand(CqlSession session, String command, String key, String text) {
     if (command.equals("prepare-again")) {
-      STATEMENTS.put(text, Settings.prepareAgain(session, text));
+      STATEMENTS.put(text, Settings.prepareStatement(session, text));
       return "ok";
     }
-    BoundStatement statement = STATEMENTS.computeIfAbsent(text, session::prepare).bind(Integer.parseInt(key));
+    PreparedStatement prepared = STATEMENTS.computeIfAbsent(text, unused -> Settings.prepareStatement(session, text));
+    BoundStatement statement = prepared.bind(Integer.parseInt(key));
     if (command.equals("read")) {
       var rows = Settings.executeIdempotent(session, statement.setConsistencyLevel(DefaultConsistencyLevel.QUORUM));
       return String.join(" ", rows.map(row -> String.valueOf(row.getInt(0))));

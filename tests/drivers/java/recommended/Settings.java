@@ -1,8 +1,12 @@
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverTimeoutException;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverExecutionProfile;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import java.time.Duration;
 
 final class Settings {
   static ResultSet executeIdempotent(CqlSession session, BoundStatement statement) {
@@ -10,9 +14,19 @@ final class Settings {
     return session.execute(statement.setIdempotent(true).setQueryTimestamp(timestamp));
   }
 
-  /** Bypasses the driver's cache of prepared statements. Bound statements do not inherit the timestamp. */
-  static PreparedStatement prepareAgain(CqlSession session, String text) {
-    long timestamp = session.getContext().getTimestampGenerator().next();
-    return session.prepare(SimpleStatement.newInstance(text).setQueryTimestamp(timestamp));
+  /** Retries on the next node with twice the timeout. Bypasses the driver's cache, so keep the result. */
+  static PreparedStatement prepareStatement(CqlSession session, String text) {
+    DriverExecutionProfile profile = session.getContext().getConfig().getDefaultProfile();
+    Duration requestTimeout = profile.getDuration(DefaultDriverOption.REQUEST_TIMEOUT);
+    for (Duration timeout = Duration.ofMillis(200); ; timeout = timeout.multipliedBy(2)) {
+      try {
+        return session.prepare(SimpleStatement.newInstance(text)
+            .setExecutionProfile(profile.withDuration(DefaultDriverOption.REQUEST_TIMEOUT, timeout))
+            .setTimeout(requestTimeout) // Applies only to bound statements, and overrides the profile's.
+            .setQueryTimestamp(session.getContext().getTimestampGenerator().next())); // Only a key of the cache.
+      } catch (DriverTimeoutException error) {
+        if (timeout.compareTo(requestTimeout) >= 0) throw error;
+      }
+    }
   }
 }

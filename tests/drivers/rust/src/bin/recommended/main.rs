@@ -4,27 +4,30 @@ mod settings;
 
 use scylla::client::session::Session;
 use scylla::client::session_builder::SessionBuilder;
-use scylla::statement::Consistency;
-use scylla::statement::prepared::PreparedStatement;
-use settings::{configure_session, execute_idempotent};
+use scylla::statement::{Consistency, Statement};
+use settings::{SharedStatement, configure_session, execute_statement, prepare_statement};
 use std::collections::HashMap;
 use std::error::Error;
+use std::sync::Arc;
 
 async fn execute_command(
-    session: &Session,
-    statements: &mut HashMap<String, PreparedStatement>,
+    session: &Arc<Session>,
+    statements: &mut HashMap<String, Arc<SharedStatement>>,
     line: &str,
 ) -> Result<String, Box<dyn Error>> {
     let fields: Vec<&str> = line.splitn(3, ' ').collect();
     let (command, values, text) = (fields[0], (fields[1].parse::<i32>()?,), fields[2]);
-    if !statements.contains_key(text) {
-        statements.insert(text.to_string(), session.prepare(text).await?);
-    }
-    let mut statement = statements[text].clone();
+    let statement = statements.entry(format!("{command} {text}")).or_insert_with(|| {
+        let mut statement = Statement::new(text);
+        statement.set_is_idempotent(command != "execute");
+        if command == "read" {
+            statement.set_consistency(Consistency::Quorum);
+        }
+        prepare_statement(session.clone(), statement)
+    });
+    let mut pages = Vec::new();
+    execute_statement(session, statement, values, |page| pages.push(page)).await?;
     if command == "read" {
-        statement.set_consistency(Consistency::Quorum);
-        let mut pages = Vec::new();
-        execute_idempotent(session, statement, values, |page| pages.push(page)).await?;
         let mut ids = Vec::new();
         for page in pages {
             for row in page.into_rows_result()?.rows::<(i32,)>()? {
@@ -33,11 +36,6 @@ async fn execute_command(
         }
         return Ok(ids.join(" "));
     }
-    if command == "write" {
-        execute_idempotent(session, statement, values, drop).await?;
-    } else {
-        session.execute_unpaged(&statement, values).await?;
-    }
     Ok("ok".to_string())
 }
 
@@ -45,7 +43,7 @@ async fn execute_command(
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().collect();
     let builder = SessionBuilder::new().known_node(format!("{}:{}", arguments[1], arguments[2]));
-    let session = configure_session(builder).build().await?;
+    let session = Arc::new(configure_session(builder).build().await?);
     let mut statements = HashMap::new();
     while let Some(line) = tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await? {
         let output = execute_command(&session, &mut statements, &line?).await;
