@@ -519,7 +519,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F20](bugs/F20-gocql-retries-every-statement.md) | The recommended gocql settings execute statements twice that are not idempotent | fixed | `tests/integration/test_recommended_settings.py::test_killed_node_repeats_only_idempotent_statements` |
 | [F21](bugs/F21-gocql-fails-over-to-other-regions.md) | With the recommended gocql settings, a client misses its own writes while its region has no node | fixed | `tests/integration/test_recommended_settings.py::test_no_other_region_serves_a_client` |
 | [F22](bugs/F22-own-grant-undoes-revocation.md) | A role's own `GRANT` undoes an acknowledged `REVOKE` | fixed | `SchemaRaceTest.OwnGrantDoesNotUndoARevocation`, `SchemaRaceTest.MutualGrantsDoNotUndoBothRevocations`, `SchemaRaceTest.DemotedSuperuserDoesNotKeepAGrantToItself` in `tests/unit/cql/schema_race_test.cc` |
-| [F23](bugs/F23-role-prevents-its-removal.md) | A role can prevent its own removal | partly fixed | `FinalizedSchemaRaceTest.RoleCannotPreventItsRestriction` in `tests/unit/cql/schema_race_test.cc` |
+| [F23](bugs/F23-role-prevents-its-removal.md) | A role can prevent its own removal | partly fixed | `RoleCannotPreventItsRestriction` and `RoleCannotPreventItsSlowRestriction` in `tests/unit/cql/schema_race_test.cc` |
 | [F24](bugs/F24-grant-outlives-keyspace.md) | A grant outlives its keyspace | fixed | `SchemaRaceTest.GrantEndsWithItsKeyspace` in `tests/unit/cql/schema_race_test.cc` |
 | [F25](bugs/F25-dropped-role-locks-out-successor.md) | A dropped role's connections lock out a new role of its name | fixed | `tests/integration/test_tenant_isolation.py::test_connections_of_dropped_role_do_not_count_for_its_successor` |
 | [F26](bugs/F26-failed-logins-delay-other-hosts.md) | One host's failed logins delay the logins of other hosts | fixed | `PasswordServiceTest.*` |
@@ -588,7 +588,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1235](bugs/K1235-refused-role-option-is-logged.md) | The log holds the value of a refused role option | fixed | `tests/integration/test_credential_rotation.py` |
 | [K1236](bugs/K1236-node-settings-have-two-generators.md) | The manual's Node.js code has two timestamp generators | fixed | `tests/integration/test_recommended_settings.py` |
 | [K1237](bugs/K1237-closure-leaves-lazy-drivers-stale.md) | gocql and Node.js keep their metadata after the closure of an event connection | partly fixed | `RoleChangeTest.ClosedEventConnectionGetsAnEventForEachKeyspace` in `tests/unit/cql/role_change_test.cc` |
-| [K1238](bugs/K1238-paused-node-blocks-prepare.md) | Beside a paused node, the first use of a statement fails or blocks | open | none yet |
+| [K1238](bugs/K1238-paused-node-blocks-prepare.md) | Beside a paused node, the first use of a statement fails or blocks | fixed in the recommended settings, except for one round trip in Node.js | `tests/integration/test_recommended_settings.py::test_new_statements_complete_beside_paused_node` |
 | [K1239](bugs/K1239-drop-burst-cancelled-beside-paused-node.md) | Beside a paused node, a burst of drops is partly cancelled | open | none yet |
 | [K1240](bugs/K1240-repeated-creation-postpones-type-change.md) | A repeated `CREATE KEYSPACE IF NOT EXISTS` postpones an interrupted change of a type | open | none yet |
 | [K1250](bugs/K1250-accepted-loss-restores-system-records.md) | `repair --accept-loss` restores system records of an evicted copy | fixed | `EvictedCopySuppliesNoSystemRecords` in `tests/simulation/absent_replica_test.cc` |
@@ -625,3 +625,4 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1440](bugs/K1440-heal-replaces-time-servers.md) | The heal of a partition replaces working time servers | fixed | `tests/simulation/time_server_test.cc` |
 | [K1441](bugs/K1441-handshakes-delay-clock.md) | Incoming TLS handshakes delay the clock | fixed | `tests/unit/net/peer_network_test.cc` |
 | [K1410](bugs/K1410-stop-of-one-round-trip-behind-slow-write.md) | A stop of the hardware clock for about one round trip can misorder a slow write | open | `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites` |
+| [K1470](bugs/K1470-python-discards-granted-table.md) | After a `GRANT`, the Python driver discards a table of the keyspace | fixed | `tests/regression/cql/test_schema_listings.py::test_driver_learns_of_objects_that_precede_the_grant` |
