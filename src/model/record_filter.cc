@@ -1,6 +1,5 @@
 #include "model/record_filter.h"
 
-#include <algorithm>
 #include <array>
 
 namespace tidemark {
@@ -48,25 +47,6 @@ bool purge_record(std::string_view record, ClockMicros horizon, std::string& out
   return rewrite_record(
       record, RecordReader(record).get_delete_version().clock_micros > horizon,
       [horizon](const Cell& cell) { return !is_purgeable_cell(cell, horizon); }, output);
-}
-
-ClockMicros get_purge_time(std::string_view record) {
-  RecordReader reader(record);
-  const Version& delete_version = reader.get_delete_version();
-  ClockMicros purge_time = delete_version == Version{} ? kNeverPurged : delete_version.clock_micros;
-  ClockMicros attribute_tombstone_time = kNeverPurged;
-  bool has_permanent_cell = false;
-  for (Cell cell; reader.read_cell(cell);) {
-    if (cell.is_tombstone) {
-      ClockMicros& time = cell.is_element ? purge_time : attribute_tombstone_time;
-      time = std::min(time, cell.version.clock_micros);
-    } else if (cell.expiry_micros != 0) {
-      purge_time = std::min(purge_time, std::max(cell.expiry_micros, cell.version.clock_micros));
-    } else {
-      has_permanent_cell = true;
-    }
-  }
-  return has_permanent_cell && !is_split_record(record) ? purge_time : std::min(purge_time, attribute_tombstone_time);
 }
 
 }  // namespace tidemark

@@ -2,11 +2,11 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <limits>
 #include <string>
 #include <string_view>
 
 #include "model/record.h"
+#include "model/record_summary.h"
 
 // Derives what reads, snapshots and purging need from a record. Each function replaces `output`, which must not alias
 // `record`. `covering_version` is the highest partition or range tombstone over the row, or the zero version.
@@ -40,13 +40,5 @@ std::string_view find_live_prefix(std::string_view record, const Version& coveri
 // Outputs `record` without the tombstones whose clock reading, and the cells whose expiry, is at most `horizon`.
 // `record` must be the merge of everything stored for its key. Returns false if it is malformed.
 [[nodiscard]] bool purge_record(std::string_view record, ClockMicros horizon, std::string& output);
-
-inline constexpr ClockMicros kNeverPurged = std::numeric_limits<ClockMicros>::max();
-
-// Returns the lowest horizon at which purging the well-formed `record` is worth a read and a write, or kNeverPurged.
-// Attribute tombstones that accompany a permanent cell, as after an INSERT with nulls, are not: their number is bounded
-// by the schema, and whatever deletes that cell later schedules a purge. In a split record they are,
-// since they may cover any number of fragments.
-ClockMicros get_purge_time(std::string_view record);
 
 }  // namespace tidemark

@@ -153,7 +153,8 @@ void MemoryStore::run_later(Duration delay, Task task) {
   });
 }
 
-void MemoryStore::merge_record(ShardId /*shard_id*/, std::string_view key, std::string_view record) {
+void MemoryStore::merge_record(ShardId /*shard_id*/, std::string_view key, std::string_view record,
+                               RecordCoverage /*coverage*/) {
   first_records_.try_emplace(std::string(key), record);
   merged_records_.push_back({.key = std::string(key), .record = std::string(record)});
 }

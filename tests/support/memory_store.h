@@ -138,7 +138,7 @@ class MemoryStore final : public MergingStore, private ChunkStaging {
   void merge_import(ImportId import_id, Callback<absl::Status> on_done) override;
   void discard_import(ImportId import_id) override { staged_imports_.erase(import_id); }
 
-  void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
+  void merge_record(ShardId shard_id, std::string_view key, std::string_view record, RecordCoverage coverage) override;
   void handle_partition_tombstones(ShardId /*shard_id*/, const StoreName& /*store_name*/,
                                    std::string_view /*key*/) override {}
   void handle_fence(ShardId /*shard_id*/, const StoreName& /*store_name*/) override {}

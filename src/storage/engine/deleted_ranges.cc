@@ -1,12 +1,11 @@
 #include "storage/engine/deleted_ranges.h"
 
 #include "model/partition_tombstones.h"
-#include "storage/engine/stored_versions.h"
 
 namespace tidemark::storage {
 
 void DeletedRanges::record_write(ShardId shard_id, std::string_view key, std::string_view record,
-                                 ClockMicros stored_micros) {
+                                 ClockMicros max_cell_micros, ClockMicros stored_micros) {
   const std::optional<RecordKey> parsed = parse_record_key(key);
   if (!parsed || is_system_store(parsed->store_name)) return;
   const auto token_bits = ByteReader(key.substr(kStorePrefixBytes)).read_fixed<uint64_t>();
@@ -20,7 +19,7 @@ void DeletedRanges::record_write(ShardId shard_id, std::string_view key, std::st
     return add_tombstones(shard_id, parsed->partition_prefix, record, std::max(written_micros, stored_micros));
   }
   last_counter_ = &written_micros;
-  last_write_micros_ = find_max_cell_micros(record);
+  last_write_micros_ = max_cell_micros;
   cache_.record_write(shard_id, key);
 }
 

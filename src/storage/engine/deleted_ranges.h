@@ -10,8 +10,10 @@ namespace tidemark::storage {
 // range. They are cached apart from those that reads have found, because most hold few rows. Not thread-safe.
 class DeletedRanges {
  public:
-  // Must follow every write of the loop. No table file of the shard has a cell above `stored_micros`.
-  void record_write(ShardId shard_id, std::string_view key, std::string_view record, ClockMicros stored_micros);
+  // Must follow every write of the loop. `record` has no cell above `max_cell_micros`, and no table file of the shard
+  // has one above `stored_micros`.
+  void record_write(ShardId shard_id, std::string_view key, std::string_view record, ClockMicros max_cell_micros,
+                    ClockMicros stored_micros);
 
   // Must follow writes that bypass record_write.
   void invalidate_shard(ShardId shard_id) { cache_.invalidate_shard(shard_id); }

@@ -56,12 +56,14 @@ ApplyResult EngineHandle::apply_mutation(ShardId shard_id, std::string_view muta
   return result;
 }
 
-void EngineHandle::merge_record(ShardId shard_id, std::string_view key, std::string_view record) {
-  pipeline_.merge_record(shard_id, key, record);
+void EngineHandle::merge_record(ShardId shard_id, std::string_view key, std::string_view record,
+                                RecordCoverage coverage) {
+  pipeline_.merge_record(shard_id, key, record, coverage);
   split_scheduler_.sample_write(shard_id, key, record);
   row_cache_.merge_record(key, record);
   dead_ranges_.record_write(shard_id, key);
-  deleted_ranges_.record_write(shard_id, key, record, engine_.get_stored_versions().get_bound(shard_id));
+  deleted_ranges_.record_write(shard_id, key, record, coverage.max_cell_micros,
+                               engine_.get_stored_versions().get_bound(shard_id));
 }
 
 void EngineHandle::handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) {

@@ -99,7 +99,7 @@ class EngineHandle final : public MergingStore {
 
   ChunkStaging& get_staging() override { return chunk_ingester_; }
   void finish_import(ShardId shard_id, absl::Status status, Callback<absl::Status> on_done) override;
-  void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
+  void merge_record(ShardId shard_id, std::string_view key, std::string_view record, RecordCoverage coverage) override;
   void handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) override;
   void handle_fence(ShardId shard_id, const StoreName& store_name) override;
   void handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) override;

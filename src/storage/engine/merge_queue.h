@@ -14,7 +14,8 @@ class MergeQueue {
  public:
   // Queues the merge, or runs it. `buffer` must not be read or destroyed before the next run_merges. Both methods
   // return by how many bytes buffers have grown.
-  [[nodiscard]] size_t add_merge(WriteBuffer& buffer, std::string_view key, std::string_view record);
+  [[nodiscard]] size_t add_merge(WriteBuffer& buffer, std::string_view key, std::string_view record,
+                                 RecordCoverage coverage);
   [[nodiscard]] size_t run_merges();
 
  private:
@@ -26,6 +27,7 @@ class MergeQueue {
     size_t hash = 0;
     std::string_view key;  // In bytes_, as is the record.
     std::string_view record;
+    RecordCoverage coverage;
   };
 
   std::array<Merge, kMaxMergeCount> merges_;

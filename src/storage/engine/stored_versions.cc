@@ -2,7 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "model/record.h"
+#include "model/record_summary.h"
 #include "storage/rows/record_key.h"
 
 namespace tidemark::storage {
@@ -22,13 +22,6 @@ std::optional<ClockMicros> read_bound(const rocksdb::TablePropertiesCollection& 
 
 }  // namespace
 
-ClockMicros find_max_cell_micros(std::string_view record) {
-  ClockMicros max_micros = 0;
-  RecordReader reader(record);
-  for (Cell cell; reader.read_cell(cell);) max_micros = std::max(max_micros, cell.version.clock_micros);
-  return max_micros;
-}
-
 class StoredVersions::Collector final : public rocksdb::TablePropertiesCollector {
  public:
   explicit Collector(StoredVersions& owner) : owner_(owner) {}
@@ -40,7 +33,7 @@ class StoredVersions::Collector final : public rocksdb::TablePropertiesCollector
     ByteReader key_reader(key.ToStringView().substr(sizeof(ShardId)));
     if ((type == rocksdb::kEntryPut || type == rocksdb::kEntryMerge) && !is_system_store(read_store_name(key_reader))) {
       ClockMicros& bound = bounds_[static_cast<uint8_t>(key[0])];
-      bound = std::max(bound, find_max_cell_micros(value.ToStringView()));
+      bound = std::max(bound, summarize_record(value.ToStringView()).coverage.max_cell_micros);
     }
     return rocksdb::Status::OK();
   }

@@ -11,9 +11,6 @@
 
 namespace tidemark::storage {
 
-// Returns the highest clock reading among the cells of a record or fragment.
-ClockMicros find_max_cell_micros(std::string_view record);
-
 // Bounds the versions in each shard's table files, through a property that it adds to every new file. Thread-safe.
 class StoredVersions final : public rocksdb::TablePropertiesCollectorFactory {
  public:

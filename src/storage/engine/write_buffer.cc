@@ -26,19 +26,13 @@ bool absorbs_record(const WriteBuffer::Operand& operand, size_t record_bytes) {
   return operand.size_bytes <= std::max(kSmallOperandBytes, 2 * record_bytes);
 }
 
-// Each appended record is one more input of every read that misses the row cache.
-constexpr size_t kMaxAppendedCount = 4;
-constexpr size_t kMaxAppendedRecordBytes = 127;  // Its size takes one byte.
-
-bool can_append_record(const WriteBuffer::Row& row, size_t record_bytes) {
-  return record_bytes <= kMaxAppendedRecordBytes && row.appended_count < kMaxAppendedCount &&
-         row.operand.size_bytes <= kSmallOperandBytes &&
-         row.operand.size_bytes + row.appended_bytes + record_bytes < row.operand.capacity_bytes;
+bool is_appendable_record(const WriteBuffer::Row& row, size_t record_bytes) {
+  return record_bytes <= AppendedRecords::kMaxRecordBytes && row.operand.size_bytes <= kSmallOperandBytes;
 }
 
 // Merges row.operand, its appended records and `record`, which may be empty.
 void merge_row(const WriteBuffer::Row& row, std::string_view record, std::string& result) {
-  absl::InlinedVector<std::string_view, kMaxAppendedCount + 2> records;
+  absl::InlinedVector<std::string_view, AppendedRecords::kMaxCount + 2> records;
   row.visit_latest_records([&](std::string_view input) { records.push_back(input); });
   if (!record.empty()) records.push_back(record);
   TIDEMARK_CHECK(merge_records(records, result), "one of {} records is malformed", records.size());
@@ -96,29 +90,34 @@ const WriteBuffer::Row* WriteBuffer::prefetch_row(size_t hash) const {
   return slot->row;
 }
 
-void WriteBuffer::prefetch_record(const Row& row, size_t record_bytes) {
-  const size_t used_bytes = row.operand.size_bytes + row.appended_bytes;
-  if (can_append_record(row, record_bytes))
-    return prefetch_bytes(row.operand.data + used_bytes, record_bytes + kCacheLineBytes);
-  prefetch_bytes(row.operand.data, std::min(used_bytes, kSmallOperandBytes));
+void WriteBuffer::prefetch_record(const Row& row, size_t record_bytes, RecordCoverage coverage) {
+  const AppendedRecords& appended = row.appended;
+  const bool needs_merge = !is_appendable_record(row, record_bytes) ||
+                           (appended.count == AppendedRecords::kMaxCount && coverage.attribute_mask == 0);
+  if (needs_merge) prefetch_bytes(row.operand.data, std::min<size_t>(row.operand.size_bytes, kSmallOperandBytes));
+  prefetch_bytes(appended.data,
+                 std::min<size_t>(appended.size_bytes + record_bytes + kCacheLineBytes, appended.capacity_bytes));
 }
 
 std::string_view WriteBuffer::merge_latest_records(const Row& row, std::string& storage) {
-  if (row.appended_count == 0) return row.operand.get_record();
+  if (row.appended.count == 0) return row.operand.get_record();
   merge_row(row, {}, storage);
   return storage;
 }
 
-size_t WriteBuffer::merge_record(size_t hash, std::string_view key, std::string_view record) {
+size_t WriteBuffer::merge_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage) {
   const size_t previous_bytes = get_size_bytes();
-  insert_record(hash, key, record);
+  insert_record(hash, key, record, coverage);
   return get_size_bytes() - previous_bytes;
 }
 
-void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_view record) {
+void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage) {
   Row probe{.key = key};
   const auto [slot, is_new] = slots_.insert(Slot{hash, &probe});
-  if (!is_new) return merge_operand(*slot->row, record);
+  if (!is_new) {
+    if (!try_append_record(*slot->row, record, coverage)) merge_operand(*slot->row, record);
+    return;
+  }
   char* const storage = allocate_bytes(sizeof(Row) + key.size());
   slot->row = new (storage) Row{.key = {storage + sizeof(Row), key.size()}};
   std::copy(key.begin(), key.end(), storage + sizeof(Row));
@@ -126,38 +125,39 @@ void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_v
   entries_.emplace_back(*slot->row);
 }
 
+bool WriteBuffer::try_append_record(Row& row, std::string_view record, RecordCoverage coverage) {
+  if (record.empty()) return true;
+  if (!is_appendable_record(row, record.size())) return false;
+  AppendedRecords& appended = row.appended;
+  if (appended.try_replace_record(record, coverage)) return true;
+  if (appended.count == AppendedRecords::kMaxCount) return false;
+  if (const size_t capacity_bytes = appended.get_needed_capacity(record.size()))
+    appended.move_records(allocate_bytes(capacity_bytes), capacity_bytes);
+  appended.add_record(record, coverage);
+  return true;
+}
+
 void WriteBuffer::merge_operand(Row& row, std::string_view record) {
   Operand& operand = row.operand;
-  if (can_append_record(row, record.size())) {
-    char* const end = operand.data + operand.size_bytes + row.appended_bytes;
-    row.appended_bytes += std::copy(record.begin(), record.end(), store_varint(end, record.size())) - end;
-    ++row.appended_count;
-    return;
-  }
   // An operand with appended records is small, and so absorbs every record.
   if (!absorbs_record(operand, record.size())) {
     operand = {.larger = new (allocate_bytes(sizeof(Operand))) Operand(operand)};
     return assign_record(operand, record, record.size());
   }
-  if (record.size() > kMaxBlockBytes && row.appended_count == 0 && overwrites_record(record, operand.get_record())) {
+  if (record.size() > kMaxBlockBytes && row.appended.count == 0 && overwrites_record(record, operand.get_record())) {
     return assign_record(operand, record, record.size() + kSmallOperandBytes);
   }
   thread_local std::string small_result;
   std::string large_result;
   std::string& result = operand.size_bytes + record.size() <= kMaxBlockBytes ? small_result : large_result;
   merge_row(row, record, result);
-  row.appended_bytes = row.appended_count = 0;
+  row.appended.clear_records();
   if (operand.larger != nullptr && absorbs_record(*operand.larger, result.size())) {
     const std::string merged = result;
     operand = *operand.larger;
     return merge_operand(row, merged);
   }
-  // A record that is much larger than its writes has had several, and gets room for more.
-  const bool expects_appends = record.size() <= std::min(kMaxAppendedRecordBytes, result.size() / 3);
-  const size_t append_bytes = expects_appends ? kMaxAppendedCount * (record.size() + 1) : 0;
-  if (result.size() + append_bytes / 2 > operand.capacity_bytes) operand.capacity_bytes = 0;
-  assign_record(operand, result,
-                result.size() + std::max(append_bytes, std::min(result.size() / 2, kSmallOperandBytes)));
+  assign_record(operand, result, result.size() + std::min(result.size() / 2, kSmallOperandBytes));
 }
 
 // Allocates `capacity_bytes` if `record` does not fit.

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/checksum.h"
+#include "storage/engine/appended_records.h"
 
 namespace tidemark::storage {
 
@@ -33,8 +33,7 @@ class WriteBuffer {
     template <typename Visitor>
     void visit_latest_records(Visitor visit_record) const {
       visit_record(operand.get_record());
-      for (ByteReader reader({operand.data + operand.size_bytes, appended_bytes}); !reader.is_at_end();)
-        visit_record(reader.read_sized());
+      appended.visit_records(visit_record);
     }
     // Also visits the larger operands.
     template <typename Visitor>
@@ -46,9 +45,7 @@ class WriteBuffer {
 
     std::string_view key;
     Operand operand;
-    // Small records wait in the operand's spare capacity, because merging several costs little more than merging one.
-    uint32_t appended_bytes = 0;
-    uint32_t appended_count = 0;
+    AppendedRecords appended;  // Empty unless `operand` is small.
   };
 
   // The 16 key bytes after the shard id decide most comparisons without a memory access.
@@ -68,15 +65,18 @@ class WriteBuffer {
 
   static size_t hash_key(std::string_view key) { return compute_checksum(key); }
 
-  // `hash` is hash_key(key), and `record` is well-formed. Returns by how much get_size_bytes has grown.
-  size_t merge_record(size_t hash, std::string_view key, std::string_view record);
-  void merge_record(std::string_view key, std::string_view record) { insert_record(hash_key(key), key, record); }
+  // `hash` is hash_key(key), and `record` is well-formed. `coverage` is that of `record`, or the default, which only
+  // costs time. Returns by how much get_size_bytes has grown.
+  size_t merge_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage);
+  void merge_record(std::string_view key, std::string_view record) {
+    insert_record(hash_key(key), key, record, summarize_record(record).coverage);
+  }
 
   // The steps that bring what merge_record reads into the cache; each reads what the previous one fetched.
   void prefetch_slot(size_t hash) const;
   // Returns a row whose key has `hash`, or null.
   [[nodiscard]] const Row* prefetch_row(size_t hash) const;
-  static void prefetch_record(const Row& row, size_t record_bytes);
+  static void prefetch_record(const Row& row, size_t record_bytes, RecordCoverage coverage);
 
   // Returns row.operand with its appended records merged in. The result may point into `storage`.
   [[nodiscard]] static std::string_view merge_latest_records(const Row& row, std::string& storage);
@@ -114,7 +114,8 @@ class WriteBuffer {
     size_t operator()(const Slot& slot) const { return slot.hash; }
   };
 
-  void insert_record(size_t hash, std::string_view key, std::string_view record);
+  void insert_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage);
+  [[nodiscard]] bool try_append_record(Row& row, std::string_view record, RecordCoverage coverage);
   char* allocate_bytes(size_t size_bytes);
   void assign_record(Operand& operand, std::string_view record, size_t capacity_bytes);
   void merge_operand(Row& row, std::string_view record);

@@ -29,6 +29,8 @@ void append_buffer(const WriteBuffer& buffer, rocksdb::WriteBatch& batch) {
     // The rows were written by another core, in another order. A small row and its record are adjacent.
     const auto* next_row = reinterpret_cast<const char*>(entries[std::min(index + 8, entries.size() - 1)].row);
     for (size_t offset = 0; offset < 256; offset += 64) __builtin_prefetch(next_row + offset);
+    const WriteBuffer::Row& nearer_row = *entries[std::min(index + 4, entries.size() - 1)].row;
+    prefetch_bytes(nearer_row.appended.data, nearer_row.appended.size_bytes);
     const WriteBuffer::Row& row = *entries[index].row;
     batch.Merge(row.key, WriteBuffer::merge_latest_records(row, merged_record));
     for (const WriteBuffer::Operand* operand = row.operand.larger; operand != nullptr; operand = operand->larger) {
@@ -63,12 +65,13 @@ WritePipeline::~WritePipeline() {
   writer_thread_.stop_threads();
 }
 
-void WritePipeline::merge_record(ShardId shard_id, std::string_view key, std::string_view record) {
+void WritePipeline::merge_record(ShardId shard_id, std::string_view key, std::string_view record,
+                                 RecordCoverage coverage) {
   Shard& shard = shards_[to_underlying(shard_id)];
   if (shard.open_buffer == nullptr)
     shard.open_buffer = shard.buffers.emplace_back(std::make_shared<WriteBuffer>()).get();
   ++shard.max_row_count;
-  open_bytes_ += merge_queue_.add_merge(*shard.open_buffer, key, record);
+  open_bytes_ += merge_queue_.add_merge(*shard.open_buffer, key, record, coverage);
 }
 
 void WritePipeline::enforce_budget(ShardId shard_id) {

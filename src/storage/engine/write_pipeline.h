@@ -30,7 +30,8 @@ class WritePipeline {
   WritePipeline& operator=(const WritePipeline&) = delete;
   ~WritePipeline();
 
-  void merge_record(ShardId shard_id, std::string_view key, std::string_view record);
+  // See WriteBuffer::merge_record.
+  void merge_record(ShardId shard_id, std::string_view key, std::string_view record, RecordCoverage coverage = {});
   void prefetch_shard(ShardId shard_id) const { prefetch_bytes(&shards_[to_underlying(shard_id)], 1); }
 
   // Seals buffers until the rest fit their budget. Called after each mutation of a shard, so that a batch holds whole

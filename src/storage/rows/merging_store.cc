@@ -153,7 +153,7 @@ bool MergingStore::remove_replaced_records(ShardId shard_id, const KeyRange& ran
   }
   for (const auto& [key, record] : capture.mapped().get_records()) {
     if (key < range.end && !is_store_fenced(shard_id, parse_record_key(key).value_or(RecordKey{}).store_name))
-      merge_record(shard_id, key, record);
+      merge_record(shard_id, key, record, summarize_record(record).coverage);
   }
   finish_import(shard_id, absl::OkStatus(), [](const absl::Status&) {});
   return true;
@@ -180,18 +180,20 @@ std::string MergingStore::read_index_state(ShardId shard_id, const ReadRequest& 
 void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store_name, RecordKind kind,
                                         std::string_view key, std::string_view record) {
   indexes_->add_record(shard_id, store_name, kind, key, record);
-  merge_record(shard_id, key, record);
+  const RecordSummary summary = summarize_record(record);
+  merge_record(shard_id, key, record, summary.coverage);
   if (const auto capture = captures_.find(shard_id); capture != captures_.end())
     capture->second.add_record(key, record);
-  index_record(shard_id, store_name, kind, key,
-               !is_purged_store(store_name) ? kNeverPurged : get_purge_index_time(key, record, purge_interval_micros_));
+  index_record(
+      shard_id, store_name, kind, key,
+      !is_purged_store(store_name) ? kNeverPurged : get_purge_index_time(key, record, summary, purge_interval_micros_));
 }
 
 void MergingStore::index_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
                                 ClockMicros index_time) {
   if (kind == RecordKind::kPartitionTombstones) handle_partition_tombstones(shard_id, store_name, key);
   if (index_time == kNeverPurged) return;
-  merge_record(shard_id, make_purge_index_key(index_time, key), {});
+  merge_record(shard_id, make_purge_index_key(index_time, key), {}, {});
   handle_purge_index_entry(shard_id, index_time);
 }
 

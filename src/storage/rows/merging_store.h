@@ -77,8 +77,9 @@ class MergingStore : public StoreHandle, protected DamageRepair, private IndexSt
   // Follows the merge_record calls of a chunk. Passes `status` to `on_done`, never inside the call.
   virtual void finish_import(ShardId shard_id, absl::Status status, Callback<absl::Status> on_done) = 0;
 
-  // Merges the well-formed `record` into what is stored for `key`.
-  virtual void merge_record(ShardId shard_id, std::string_view key, std::string_view record) = 0;
+  // Merges the well-formed `record` into what is stored for `key`. `coverage` is that of `record`.
+  virtual void merge_record(ShardId shard_id, std::string_view key, std::string_view record,
+                            RecordCoverage coverage) = 0;
 
   // Follows the merge_record call that stored a partition's tombstone record at `key`.
   virtual void handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) = 0;
@@ -104,7 +105,7 @@ class MergingStore : public StoreHandle, protected DamageRepair, private IndexSt
   // Staged records would remain in a fenced store, and would lack their entries in an indexed one.
   [[nodiscard]] bool can_stage_stores(ShardId shard_id, const std::vector<StoreName>& store_names);
 
-  void merge_index_entry(ShardId shard_id, std::string_view key) override { merge_record(shard_id, key, {}); }
+  void merge_index_entry(ShardId shard_id, std::string_view key) override { merge_record(shard_id, key, {}, {}); }
   [[nodiscard]] bool can_run_index_step(ShardId shard_id) const override {
     return !is_congested() && !is_shard_damaged(shard_id) && !ingesting_shards_.contains(shard_id);
   }

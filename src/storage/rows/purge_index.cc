@@ -22,9 +22,10 @@ std::string make_index_prefix(ShardId shard_id, ClockMicros index_time) {
 
 }  // namespace
 
-ClockMicros get_purge_index_time(std::string_view key, std::string_view record, ClockMicros interval_micros) {
+ClockMicros get_purge_index_time(std::string_view key, std::string_view record, const RecordSummary& summary,
+                                 ClockMicros interval_micros) {
   const ClockMicros purge_time =
-      std::min(get_purge_time(record), is_counter_key(key) ? get_fold_time(record) : kNeverPurged);
+      std::min(summary.purge_time, is_counter_key(key) ? get_fold_time(record) : kNeverPurged);
   if (purge_time > kNeverPurged - interval_micros) return kNeverPurged;
   return (purge_time + interval_micros - 1) / interval_micros * interval_micros;
 }

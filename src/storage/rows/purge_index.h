@@ -15,7 +15,8 @@ namespace tidemark::storage {
 
 // Returns the time at which the index must list a user `record` at `key`: its purge or fold time, rounded up to a
 // multiple of `interval_micros` so that the updates of one row share an entry. Returns kNeverPurged if it needs none.
-ClockMicros get_purge_index_time(std::string_view key, std::string_view record, ClockMicros interval_micros);
+ClockMicros get_purge_index_time(std::string_view key, std::string_view record, const RecordSummary& summary,
+                                 ClockMicros interval_micros);
 
 // The key of an index entry, whose record is empty. A prefix of a record key, down to its shard, yields a lower bound.
 std::string make_purge_index_key(ClockMicros index_time, std::string_view record_key);

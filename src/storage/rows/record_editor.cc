@@ -28,7 +28,7 @@ void RecordEditor::replace_record(std::string_view key, std::string record) {
 }
 
 void RecordEditor::index_record(std::string_view key, std::string_view record) {
-  const ClockMicros index_time = get_purge_index_time(key, record, purge_interval_micros_);
+  const ClockMicros index_time = get_purge_index_time(key, record, summarize_record(record), purge_interval_micros_);
   if (index_time != kNeverPurged) add_index_entry(key, index_time);
 }
 

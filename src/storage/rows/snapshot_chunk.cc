@@ -116,7 +116,7 @@ absl::StatusOr<std::vector<ChunkRecord>> decode_chunk(ShardId shard_id, std::str
 IndexedRecords list_indexed_records(const std::vector<ChunkRecord>& records, ClockMicros purge_interval_micros) {
   IndexedRecords indexed_records;
   for (const auto& [key, parsed_key, record] : records) {
-    const ClockMicros index_time = get_purge_index_time(key, record, purge_interval_micros);
+    const ClockMicros index_time = get_purge_index_time(key, record, summarize_record(record), purge_interval_micros);
     if (index_time == kNeverPurged && parsed_key.kind != RecordKind::kPartitionTombstones) continue;
     indexed_records.push_back({std::string(key), parsed_key.store_name, parsed_key.kind, index_time});
   }

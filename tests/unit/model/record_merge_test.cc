@@ -134,9 +134,41 @@ TEST(RecordMergeTest, PurgingChangesNoReadAtOrAfterHorizon) {
     const auto horizon = generate_choice<ClockMicros>({1, 3, 5, 6});
     std::string purged;
     RC_ASSERT(purge_record(record, horizon, purged));
-    RC_ASSERT(get_purge_time(purged) > horizon);
+    RC_ASSERT(summarize_record(purged).purge_time > horizon);
     RC_ASSERT(extract_live_cells(purged, {}, horizon) == extract_live_cells(record, {}, horizon));
   });
+}
+
+TEST(RecordMergeTest, RecordThatOverwritesAnotherIsTheirMerge) {
+  // Mostly such records as have an attribute mask.
+  const auto generate_update = [] {
+    const auto is_exception = [] { return generate_choice<int>({0, 0, 0, 0, 0, 0, 0, 1}) == 1; };
+    const Version version = generate_version();
+    std::vector<Cell> cells(generate_choice<size_t>({1, 1, 2, 6}));
+    for (Cell& cell : cells) {
+      cell = generate_cell();
+      if (!is_exception()) cell.attribute_id = generate_choice<AttributeId>({0, 62, 63, kRowMarkerId});
+      if (!is_exception()) cell.version = version;
+      if (is_exception()) continue;
+      cell.is_element = false;
+      cell.element_key = {};
+    }
+    return make_record(is_exception() ? generate_version() : Version{}, cells,
+                       is_exception() ? kPlainStoreFormat : kCompactStoreFormat);
+  };
+  size_t overwrite_count = 0;
+  check_property([&] {
+    std::vector<std::string> records(8);
+    std::ranges::generate(records, generate_update);
+    for (const std::string& newer : records) {
+      for (const std::string& older : records) {
+        if (!summarize_record(newer).coverage.overwrites(summarize_record(older).coverage)) continue;
+        ++overwrite_count;
+        RC_ASSERT(merge_all({newer, older}) == newer);
+      }
+    }
+  });
+  EXPECT_GT(overwrite_count, 1000);
 }
 
 TEST(RecordMergeTest, LivePrefixHoldsTheLiveCells) {

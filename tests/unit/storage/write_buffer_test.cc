@@ -39,7 +39,7 @@ TEST(WriteBufferTest, RowHoldsTheMergeOfItsWritesAfterEachOne) {
       buffer.merge_record(key, record);
       expected = merge_all({expected, record});
       const WriteBuffer::Row& row = *buffer.find_row(key);
-      append_count += row.appended_count > 0 ? 1 : 0;
+      append_count += row.appended.count > 0 ? 1 : 0;
 
       std::vector<std::string_view> read_records;
       row.visit_records([&](std::string_view buffered) { read_records.push_back(buffered); });
@@ -53,6 +53,33 @@ TEST(WriteBufferTest, RowHoldsTheMergeOfItsWritesAfterEachOne) {
     }
   }
   EXPECT_GT(append_count, 0);
+}
+
+std::string make_update(AttributeId attribute_id, ClockMicros clock_micros, size_t value_bytes) {
+  const std::string value(value_bytes, 'v');
+  std::array<Cell, 1> cells{{{.attribute_id = attribute_id, .value = value, .version = {clock_micros}}}};
+  std::string record;
+  append_record(record, kCompactStoreFormat, {}, cells);
+  return record;
+}
+
+TEST(WriteBufferTest, RepeatedUpdatesOfFewAttributesNeedNoMergeAndBoundedMemory) {
+  std::mt19937 random(1);  // NOLINT(cert-msc51-cpp): reproducible.
+  WriteBuffer buffer;
+  const std::string first_record = make_update(0, 1, 10);
+  buffer.merge_record("key", first_record);
+  std::string expected = first_record;
+  for (ClockMicros index = 0; index < 5000; ++index) {
+    // The clock readings are distinct and slightly out of order, and the values grow.
+    const std::string record =
+        make_update(random() % AppendedRecords::kMaxCount, (index ^ 15) + 2, random() % (1 + index / 25));
+    buffer.merge_record("key", record);
+    expected = merge_all({expected, record});
+    std::string storage;
+    ASSERT_EQ(WriteBuffer::merge_latest_records(*buffer.find_row("key"), storage), expected) << "index=" << index;
+  }
+  EXPECT_EQ(buffer.find_row("key")->operand.get_record(), first_record);
+  EXPECT_LT(buffer.get_size_bytes(), 16384);
 }
 
 }  // namespace
