@@ -20,6 +20,10 @@ constexpr uint64_t kReadSealsPerFlush = 1024;
 // Lets the other loops store their buffers, so that one flush serves them all.
 constexpr Duration kSharedFlushDelay = std::chrono::milliseconds(100);
 
+// A lazy flush seals the buffers over this fraction of max_flush_delay. Storing all at once would take a core from the
+// loops for tenths of a second. See journal/write-buffer-replacement.md.
+constexpr int kLazySweepDivisor = 16;
+
 // Appending to a WriteBatch fails only for a key or value above 4 GiB.
 void append_buffer(const WriteBuffer& buffer, rocksdb::WriteBatch& batch) {
   batch = rocksdb::WriteBatch(buffer.get_size_bytes());
@@ -203,19 +207,39 @@ void WritePipeline::wait_for_flush(FlushUrgency urgency, Task on_flushed) {
   const bool has_timer = !flush_waiters_.empty() && flush_waiters_.back().sweep_position == sweep_position;
   flush_waiters_.push_back({.sweep_position = sweep_position, .on_flushed = std::move(on_flushed)});
   if (urgency == FlushUrgency::kImmediate) {
-    start_flush(sweep_position, {});
+    while (sweep_position_ < sweep_position) seal_next_shard();
+    request_flush();
   } else if (!has_timer) {
     // The timers of all loops expire together.
-    const Duration interval = engine_.get_options().max_flush_delay;
-    channel_.schedule_task(interval - channel_.get_time().time_since_epoch() % interval,
-                           [this, sweep_position] { start_flush(sweep_position, kSharedFlushDelay); });
+    const Duration interval = engine_.get_options().max_flush_delay - get_lazy_sweep_duration();
+    const MonotonicTime now = channel_.get_time();
+    const MonotonicTime start_time = now + interval - now.time_since_epoch() % interval;
+    channel_.schedule_task(start_time - now, [this, sweep_position, start_time] {
+      if (!has_waiter(sweep_position) || std::exchange(lazy_sweep_time_, start_time) == start_time) return;
+      continue_lazy_sweep(flush_waiters_.back().sweep_position, start_time + get_lazy_sweep_duration());
+    });
   }
 }
 
-void WritePipeline::start_flush(uint64_t sweep_position, Duration delay) {
-  if (flush_waiters_.empty() || flush_waiters_.front().sweep_position > sweep_position) return;
-  while (sweep_position_ < flush_waiters_.back().sweep_position) seal_next_shard();
-  request_flush(delay);
+Duration WritePipeline::get_lazy_sweep_duration() const {
+  return engine_.get_options().max_flush_delay / kLazySweepDivisor;
+}
+
+bool WritePipeline::has_waiter(uint64_t max_sweep_position) const {
+  return !flush_waiters_.empty() && flush_waiters_.front().sweep_position <= max_sweep_position;
+}
+
+void WritePipeline::continue_lazy_sweep(uint64_t end_position, MonotonicTime end_time) {
+  if (!has_waiter(end_position)) return;
+  while (sweep_position_ < end_position && shards_[sweep_position_ % kShardCount].open_buffer == nullptr)
+    seal_next_shard();
+  const auto remaining_count = static_cast<int>(end_position - std::min(end_position, sweep_position_));
+  const MonotonicTime step_time = end_time - get_lazy_sweep_duration() * remaining_count / int{kShardCount};
+  channel_.schedule_task(step_time - channel_.get_time(), [this, end_position, end_time, remaining_count] {
+    if (remaining_count == 0) return request_flush(kSharedFlushDelay);
+    if (sweep_position_ < end_position) seal_next_shard();
+    continue_lazy_sweep(end_position, end_time);
+  });
 }
 
 void WritePipeline::request_flush(Duration delay) {

@@ -114,7 +114,10 @@ class WritePipeline {
   void run_queued_merges() { open_bytes_ += merge_queue_.run_merges(); }
   void update_pressure();
   void seal_next_shard();
-  void start_flush(uint64_t sweep_position, Duration delay);
+  [[nodiscard]] Duration get_lazy_sweep_duration() const;
+  [[nodiscard]] bool has_waiter(uint64_t max_sweep_position) const;
+  // Advances the sweep evenly to `end_position`, and requests a flush at `end_time`.
+  void continue_lazy_sweep(uint64_t end_position, MonotonicTime end_time);
   void request_flush(Duration delay = {});
   void assign_sequence(uint64_t sweep_position, Sequence sequence);
   void notify_flush_waiters();
@@ -133,6 +136,7 @@ class WritePipeline {
   // What was sealed out of turn advances the sweep too, so that flush waiters do not depend on their timer.
   size_t unswept_bytes_ = 0;
   std::deque<FlushWaiter> flush_waiters_;
+  MonotonicTime lazy_sweep_time_;  // When the last lazy sweep was due.
 
   std::atomic<bool> is_stopping_ = false;
   WorkerPool writer_thread_{"store-writer", 1};

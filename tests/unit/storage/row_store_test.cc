@@ -79,6 +79,29 @@ TEST_F(RowStoreTest, LazyFlushCompletesByAge) {
   EXPECT_THAT(read_partition("p"), ElementsAre("p/a 1=v"));
 }
 
+TEST_F(RowStoreTest, LazyFlushCoversAllShardsWhileWritesAndWaitersArrive) {
+  constexpr size_t kRoundCount = 40;
+  options_.max_flush_delay = std::chrono::milliseconds(64);
+  ASSERT_TRUE(reopen_store().ok());
+  size_t started_count = 0;
+  size_t flushed_count = 0;
+  Task start_round = [&] {
+    for (size_t index = 0; index < kShardCount; ++index) {
+      store_->apply_mutation(static_cast<ShardId>(index), make_fence_mutation({.table_id = 2000 + started_count}));
+    }
+    store_->wait_for_flush(FlushUrgency::kLazy, [&] { ++flushed_count; });
+    if (++started_count < kRoundCount) loop_.schedule_task(std::chrono::milliseconds(2), [&] { start_round(); });
+  };
+  start_round();
+  loop_.run_until([&] { return flushed_count == kRoundCount; });
+  ASSERT_TRUE(reopen_store().ok());
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    for (size_t index = 0; index < kShardCount; ++index)
+      ASSERT_TRUE(store_->is_store_fenced(static_cast<ShardId>(index), {.table_id = 2000 + round}))
+          << round << " " << index;
+  }
+}
+
 TEST_F(RowStoreTest, LazyFlushCompletesBySizeAfterBeforeFlushHook) {
   std::atomic<bool> has_run_hook = false;
   options_.before_flush = [&] { has_run_hook = true; };
