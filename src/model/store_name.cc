@@ -11,9 +11,13 @@
 namespace tidemark {
 
 void append_store_name(std::string& output, const StoreName& name) {
-  append_big_endian(output, name.table_id);
-  append_big_endian(output, name.generation);
-  append_fixed(output, name.format);
+  struct [[gnu::packed]] Encoding {
+    uint64_t table_id;
+    uint32_t generation;
+    StoreFormat format;
+  };
+  static_assert(sizeof(Encoding) == kStoreNameBytes);
+  append_fixed(output, Encoding{swap_bytes(name.table_id), swap_bytes(name.generation), name.format});
 }
 
 StoreName read_store_name(ByteReader& reader) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <limits>
 
 #include "base/bytes.h"
@@ -22,18 +23,23 @@ uint64_t finalize_word(uint64_t word) {
   return word ^ (word >> 33);
 }
 
-// Combines up to 8 `bytes`.
+// Combines up to 8 `bytes`. Each byte's sign extension inverts all higher bytes.
 uint64_t load_tail_word(std::string_view bytes) {
+  constexpr uint64_t kLowBits = 0x0101010101010101;
   uint64_t word = 0;
-  for (size_t index = 0; index < bytes.size(); ++index) {
-    word ^= static_cast<uint64_t>(int64_t{static_cast<int8_t>(bytes[index])}) << (8 * index);
+  if (bytes.size() == sizeof(word)) {
+    std::memcpy(&word, bytes.data(), sizeof(word));
+  } else {
+    for (size_t index = 0; index < bytes.size(); ++index)
+      word |= uint64_t{static_cast<uint8_t>(bytes[index])} << (8 * index);
   }
-  return word;
+  const uint64_t lower_sign_counts = (word >> 7 & kLowBits) * (kLowBits << 8);
+  return word ^ (lower_sign_counts & kLowBits) * 0xff;
 }
 
 }  // namespace
 
-Token compute_token(std::string_view partition_key) {
+[[gnu::flatten]] Token compute_token(std::string_view partition_key) {
   uint64_t low = 0;
   uint64_t high = 0;
   ByteReader reader(partition_key);

@@ -18,8 +18,7 @@ struct MessageCount {
   uint64_t count = 0;
 };
 
-// `loop_index` selects the counters, so that loops share no cache line.
-void count_message(size_t loop_index, Direction direction, Protocol protocol, std::string_view message);
+void count_message(Direction direction, Protocol protocol, std::string_view message);
 
 // Omits zeros.
 std::vector<MessageCount> list_message_counts();

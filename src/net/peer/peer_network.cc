@@ -72,7 +72,7 @@ class PeerNetwork::LoopTransport final : public Transport {
     LoopTransport& control = *network_.transports_.back();
     if (channel != LinkChannel::kControl || &control == this) {
       if (!get_link(route.node_id, channel).send_frame(frame)) return false;
-      count_message(loop_index_, Direction::kSent, route.protocol, message);
+      count_message(Direction::kSent, route.protocol, message);
       return true;
     }
     get_loop().send_task(control.get_loop(),
@@ -119,7 +119,7 @@ class PeerNetwork::LoopTransport final : public Transport {
   }
 
   void receive_message(NodeId sender_id, const Frame& frame) {
-    count_message(loop_index_, Direction::kReceived, get_protocol(frame.type), frame.payload);
+    count_message(Direction::kReceived, get_protocol(frame.type), frame.payload);
     if (&get_owner(frame) == this) {
       deliver_message(sender_id, frame);
     } else {
