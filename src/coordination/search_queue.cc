@@ -22,7 +22,8 @@ void SearchQueue::enqueue_search(const Search& search, Callback<bool> on_ready) 
   if (now - tick_time_ > kResetDelay && !timer_.is_running()) limit_ = kInitialLimit;
   Queue& queue = search.is_redundant ? redundant_queue_ : table_queues_[search.table_id];
   queue.push_back({search, std::move(on_ready)});
-  start_searches();
+  // A search that does not have to wait starts whatever its deadline.
+  start_searches(MonotonicTime::min());
   if (redundant_queue_.size() > kMaxWaitingRedundantCount) {
     Callback<bool> on_shed = std::move(redundant_queue_.front().on_ready);
     redundant_queue_.pop_front();
@@ -35,7 +36,7 @@ void SearchQueue::enqueue_search(const Search& search, Callback<bool> on_ready) 
 void SearchQueue::finish_search(const Search& search) {
   running_count_ -= search.part_count;
   if (search.is_redundant) --running_redundant_count_;
-  start_searches();
+  start_searches(scheduler_.get_time());
 }
 
 SearchQueue::WaitingSearch SearchQueue::take_next_search() {
@@ -50,11 +51,16 @@ SearchQueue::WaitingSearch SearchQueue::take_next_search() {
   return next;
 }
 
-void SearchQueue::start_searches() {
+void SearchQueue::start_searches(MonotonicTime expiry_time) {
   if (std::exchange(is_starting_, true)) return;
   while (running_count_ < limit_ && has_waiting_search() &&
          (!table_queues_.empty() || running_redundant_count_ < kMaxRunningRedundantCount)) {
     WaitingSearch next = take_next_search();
+    if (next.search.deadline <= expiry_time) {
+      is_shedding_ = true;
+      next.on_ready(false);
+      continue;
+    }
     running_count_ += next.search.part_count;
     if (next.search.is_redundant) ++running_redundant_count_;
     next.on_ready(true);
@@ -71,7 +77,7 @@ void SearchQueue::handle_tick() {
   if (tick_count_ * kTickInterval + total_lateness_ < kAdjustmentInterval) return;
   adjust_limit();
   shed_expired_searches(now);
-  start_searches();
+  start_searches(now);
 }
 
 void SearchQueue::adjust_limit() {
@@ -85,8 +91,12 @@ void SearchQueue::adjust_limit() {
 void SearchQueue::shed_expired_searches(MonotonicTime now) {
   std::vector<Callback<bool>> callbacks;
   const auto take_expired = [&](Queue& queue) {
-    for (; !queue.empty() && queue.front().search.deadline <= now; queue.pop_front())
-      callbacks.push_back(std::move(queue.front().on_ready));
+    // A retry has an earlier deadline than the first attempts before it.
+    const auto is_expired = [now](const WaitingSearch& waiting) { return waiting.search.deadline <= now; };
+    for (WaitingSearch& waiting : queue) {
+      if (is_expired(waiting)) callbacks.push_back(std::move(waiting.on_ready));
+    }
+    std::erase_if(queue, is_expired);
   };
   take_expired(redundant_queue_);
   for (auto& [table_id, queue] : table_queues_) take_expired(queue);

@@ -42,7 +42,8 @@ class SearchQueue {
 
   [[nodiscard]] bool has_waiting_search() const { return !table_queues_.empty() || !redundant_queue_.empty(); }
   WaitingSearch take_next_search();
-  void start_searches();
+  // Sheds those whose deadline is at most `expiry_time` instead.
+  void start_searches(MonotonicTime expiry_time);
   void handle_tick();
   void adjust_limit();
   void shed_expired_searches(MonotonicTime now);

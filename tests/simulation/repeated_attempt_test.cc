@@ -252,6 +252,16 @@ TEST_F(SearchQueueTest, BacklogOfRetriesEndsSoonAfterTheirArrival) {
   EXPECT_EQ(count_outcomes(outcomes, Outcome::kSuccess) + count_outcomes(outcomes, Outcome::kOverloaded), kWriteCount);
 }
 
+// K1450.
+TEST_F(SearchQueueTest, RetriesExpireBehindTheFirstAttemptsOfTheirTable) {
+  starve_cpu(cluster_, NodeId{4}, 50ms);
+  send_late_writes(kWriteCount);
+  old_call_.start.is_retry = true;
+  const std::vector<PendingOutcome> retries = send_late_writes(100);
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_outcomes(retries, Outcome::kOverloaded), retries.size());
+}
+
 // K804.
 TEST_F(SearchQueueTest, IsSheddingFromFirstExpiredSearchUntilQueueIsEmpty) {
   starve_cpu(cluster_, NodeId{4}, 50ms);
