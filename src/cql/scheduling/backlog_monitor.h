@@ -20,6 +20,8 @@ class BacklogMonitor {
   static constexpr Duration kMaxSheddingDelay = std::chrono::milliseconds(250);
   // Meanwhile the lanes of its queue are limited to the length at which half of the requests wait for this long.
   static constexpr Duration kTargetDelay = std::chrono::milliseconds(25);
+  // Shedding ends at this time after its last refusal.
+  static constexpr Duration kRefusalTimeout = std::chrono::seconds(1);
 
   // `send_time` is when the client sent the request, which may have waited in a socket since.
   void record_arrival(MonotonicTime send_time);
@@ -42,8 +44,6 @@ class BacklogMonitor {
   [[nodiscard]] bool is_lane_full(size_t length) const { return length >= static_cast<size_t>(max_lane_length_); }
 
  private:
-  static constexpr Duration kRefusalTimeout = std::chrono::seconds(1);
-
   // The total of the requests that had been answered at `time`, and those that were sent since the previous sample.
   struct Sample {
     MonotonicTime time;

@@ -16,6 +16,7 @@
 #include "cql/scheduling/limits.h"
 #include "cql/scheduling/rate_quota.h"
 #include "cql/scheduling/request_queue.h"
+#include "cql/scheduling/retry_throttle.h"
 #include "cql/scheduling/tenant_counters.h"
 
 namespace tidemark::cql {
@@ -68,6 +69,7 @@ struct Tenant {
   RequestQueue queue;
   size_t queued_bytes = 0;
   BacklogMonitor backlog;
+  RetryThrottle retry_throttle;
   std::list<Task> steps;                // Continuations of started requests that wait for credit.
   std::list<Computation> computations;  // The first is running on a worker thread.
   // Set while the tenant waits for a round: when it began to wait, or its latest round.

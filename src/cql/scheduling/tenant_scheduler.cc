@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "cql/error.h"
 
 namespace tidemark::cql {
 namespace {
@@ -54,12 +55,19 @@ constexpr size_t kMaxSkippedLaneCount = 32;
 constexpr size_t kMaxRoundRefusalCount = 1024;
 // Loops write TenantAccount::last_request_time at most this often.
 constexpr Duration kActivityResolution = 100ms;
+// A node is busy if NodeLoad::blocked_time has grown by over a quarter of the interval.
+constexpr Duration kLoadSampleInterval = 100ms;
+constexpr int kBusyShareDivisor = 4;
 
 int64_t get_size_cost(size_t size_bytes) { return static_cast<int64_t>(size_bytes / kBytesPerCostUnit); }
 
 bool has_room_for_late_write(const Tenant& tenant) {
   return tenant.late_write_count < kMinLateWriteCount + tenant.extra_late_write_count;
 }
+
+// While its tenant sheds load, a late write starts at once or is refused, since it may repeat a running attempt. Some
+// must start, in case all writes of the tenant are late.
+bool can_start_late_write(const Tenant& tenant) { return tenant.queue.empty() && has_room_for_late_write(tenant); }
 
 bool has_turn(const Tenant& tenant) {
   return tenant.credit > 0 && tenant.steps.size() + tenant.computations.size() < kMaxWaitingStepCount;
@@ -127,14 +135,34 @@ const std::shared_ptr<Tenant>& TenantScheduler::find_keyspace_tenant(std::string
   return entry != tenants_.end() ? entry->second : get_tenant(kSystemTenantName);
 }
 
-bool TenantScheduler::shed_request(Tenant& tenant, const void* connection_id, bool is_late) {
-  if (!tenant.backlog.is_shedding(round_time_) || tenant.queue.empty()) return false;
-  // If a round cannot serve all tenants, even one request in each lane may wait too long, so a tenant's lanes share it.
-  const size_t min_length = std::ssize(waiting_tenants_) > kIterationBudget / kMinTurnCost ? 1 : 0;
-  const size_t lane_length = tenant.queue.get_lane_length(connection_id, /*is_late=*/false);
-  if (!is_late && !tenant.backlog.is_lane_full(std::max(lane_length, min_length))) return false;
-  tenant.backlog.record_refusal(round_time_);
+bool TenantScheduler::shed_request(Tenant& tenant, const void* connection_id, bool is_late, bool is_retry) {
+  if (!tenant.backlog.is_shedding(frame_time_)) return false;
+  if (is_late) {
+    if (can_start_late_write(tenant)) return false;
+  } else {
+    if (tenant.queue.empty()) return false;
+    // If a round cannot serve all tenants, even one request in each lane may wait too long, so a tenant's lanes share
+    // it.
+    const size_t min_length = std::ssize(waiting_tenants_) > kIterationBudget / kMinTurnCost ? 1 : 0;
+    const size_t lane_length = tenant.queue.get_lane_length(connection_id, /*is_late=*/false);
+    if (!tenant.backlog.is_lane_full(std::max(lane_length, min_length))) return false;
+  }
+  record_refusal(tenant, is_retry, frame_time_);
   return true;
+}
+
+bool TenantScheduler::throttle_retry(Tenant& tenant) {
+  RetryThrottle& throttle = tenant.retry_throttle;
+  return throttle.is_throttling(frame_time_) && is_node_busy(frame_time_) && !throttle.take_sample();
+}
+
+bool TenantScheduler::is_node_busy(MonotonicTime now) {
+  if (const Duration interval = now - load_sample_time_; interval >= kLoadSampleInterval) {
+    const Duration blocked_time = get_node_load_().blocked_time;
+    is_node_busy_ = kBusyShareDivisor * (blocked_time - std::exchange(sampled_blocked_time_, blocked_time)) > interval;
+    load_sample_time_ = now;
+  }
+  return is_node_busy_;
 }
 
 void TenantScheduler::submit_request(ScheduledPointer request) {
@@ -144,12 +172,8 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
   if (now - last_request_time.load(std::memory_order_relaxed) > kActivityResolution)
     last_request_time.store(now, std::memory_order_relaxed);
   request->is_late &= request->may_be_write && request->get_size_bytes() <= kMaxLateWriteBytes;
-  // It may repeat an attempt that is still running. Some pass, in case all writes of the tenant are late.
-  if (request->is_late && tenant.backlog.is_shedding(now) &&
-      (!tenant.queue.empty() || !has_room_for_late_write(tenant))) {
-    tenant.backlog.record_refusal(now);
-    return request->send_refusal();
-  }
+  if (request->is_late && tenant.backlog.is_shedding(now) && !can_start_late_write(tenant))
+    return refuse_request(*request, now);
   if (tenant.queue.empty()) [[likely]] {
     const int64_t count = (now - tenant.refill_time) / kRefillInterval;
     if (count > 0 && !is_paced(tenant)) add_quanta(tenant, count, now);
@@ -160,7 +184,7 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
     }
   }
   request->send_time = request->estimate_send_time();
-  if (!admission_.may_grow_queue(*request)) return request->send_refusal();
+  if (!admission_.may_grow_queue(*request)) return refuse_request(*request, now);
   tenant.backlog.record_arrival(request->send_time);
   add_waiting_tenant(request->tenant, now);
   request->retain_body();
@@ -208,9 +232,17 @@ void TenantScheduler::add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, 
   waiting_tenants_.push_back(tenant);
 }
 
-void TenantScheduler::finish_request(const ScheduledRequest& request, size_t response_bytes, MonotonicTime now) {
+void TenantScheduler::finish_request(const ScheduledRequest& request, const absl::Status& status, size_t response_bytes,
+                                     MonotonicTime now) {
   request.tenant->running_weight -= request.weight;
   request.tenant->backlog.record_answer();
+  if (request.is_retry && request.may_be_write) [[unlikely]] {
+    if (!status.ok() && get_error_code(status) == ErrorCode::kOverloaded) {
+      record_refusal(*request.tenant, /*is_retry=*/true, now);
+    } else {
+      request.tenant->retry_throttle.record_completion();
+    }
+  }
   if (request.is_late) {
     finish_late_write(*request.tenant, now - request.start_time);
   } else if (request.may_be_write && !request.has_several_steps && !request.is_large) {
@@ -226,6 +258,28 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
   std::map<std::string, TenantCounters> counters;
   for (const auto& [name, tenant] : tenants_) counters[name] = tenant->counters;
   return counters;
+}
+
+void TenantScheduler::extend_refusals(MonotonicTime now) {
+  static_assert(RetryThrottle::kBackoffDuration <= BacklogMonitor::kRefusalTimeout);
+  refusal_end_time_ = now + BacklogMonitor::kRefusalTimeout;
+}
+
+void TenantScheduler::record_refusal(Tenant& tenant, bool is_retry, MonotonicTime now) {
+  // Retries outlast an overload, so their refusals must not prolong the shedding of first attempts.
+  if (is_retry) {
+    tenant.retry_throttle.record_refusal(now);
+  } else if (tenant.backlog.is_shedding(now)) {
+    tenant.backlog.record_refusal(now);
+  } else {
+    return;
+  }
+  extend_refusals(now);
+}
+
+void TenantScheduler::refuse_request(ScheduledRequest& request, MonotonicTime now) {
+  record_refusal(*request.tenant, request.is_retry, now);
+  request.send_refusal();
 }
 
 bool TenantScheduler::admit_request(const ScheduledRequest& request, MonotonicTime now) {
@@ -293,15 +347,14 @@ void TenantScheduler::serve_queue(Tenant& tenant, int64_t end_cost, MonotonicTim
       continue;
     }
     skip_count = 0;
-    if (is_shedding) tenant.backlog.record_delay(delay, tenant.queue.get_lane_count());
+    if (is_shedding && !next.is_late) tenant.backlog.record_delay(delay, tenant.queue.get_lane_count());
     tenant.queued_bytes -= next.get_size_bytes();
     ScheduledPointer request = tenant.queue.pop_request();
     request->handle_dequeue();
     if (is_expired) {
       ++refusal_count;
-      if (is_shedding) tenant.backlog.record_refusal(now);
       tenant.backlog.record_answer();
-      request->send_refusal();
+      refuse_request(*request, now);
     } else {
       start_request(std::move(request));
     }
@@ -357,11 +410,10 @@ void TenantScheduler::run_round() {
     return !tenant->waiting_time;
   });
   if (waiting_tenants_.empty()) return;
-  is_any_tenant_shedding_ = false;
   for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) {
     if (!tenant->queue.empty() && tenant->backlog.needs_sample(now))
       tenant->backlog.add_sample(now - tenant->queue.get_next_request().send_time, now);
-    is_any_tenant_shedding_ |= tenant->backlog.is_shedding(now);
+    if (tenant->backlog.is_shedding(now)) extend_refusals(now);
   }
   schedule_round(needs_credit ? 0ns : kRoundRetryDelay);
 }

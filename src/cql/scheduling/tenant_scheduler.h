@@ -40,11 +40,19 @@ class TenantScheduler {
   // tenant.
   const std::shared_ptr<Tenant>& find_keyspace_tenant(std::string_view keyspace);
 
-  // Whether some tenant may be shedding load. If not, shed_request returns false.
-  [[nodiscard]] bool may_shed_requests() const { return !waiting_tenants_.empty() && is_any_tenant_shedding_; }
+  // Whether some tenant may be shedding load or throttling retries. Only then may the next two functions be called.
+  [[nodiscard]] bool may_shed_requests() {
+    if (!refusal_end_time_) [[likely]] {
+      return false;
+    }
+    frame_time_ = scheduler_.get_time();
+    if (frame_time_ >= *refusal_end_time_) refusal_end_time_.reset();
+    return refusal_end_time_.has_value();
+  }
   // Returns true if the caller must refuse the request of `tenant` that has just arrived, instead of submitting it.
-  // One that `is_late` may repeat an attempt that is still running, so it passes only an empty queue.
-  [[nodiscard]] bool shed_request(Tenant& tenant, const void* connection_id, bool is_late);
+  [[nodiscard]] bool shed_request(Tenant& tenant, const void* connection_id, bool is_late, bool is_retry);
+  // The same for a retried write; see RetryThrottle.
+  [[nodiscard]] bool throttle_retry(Tenant& tenant);
 
   // From now on no request waits for longer than kMaxQueueDelay, so that all are answered before the node stops.
   void start_draining() { is_draining_ = true; }
@@ -61,7 +69,8 @@ class TenantScheduler {
   void run_on_worker(const std::shared_ptr<Tenant>& tenant, Task computation, Task on_done);
 
   // Called once for each request that was started.
-  void finish_request(const ScheduledRequest& request, size_t response_bytes, MonotonicTime now);
+  void finish_request(const ScheduledRequest& request, const absl::Status& status, size_t response_bytes,
+                      MonotonicTime now);
 
   [[nodiscard]] bool is_dominant(const Tenant& tenant) const { return dominance_detector_.is_dominant(tenant); }
   [[nodiscard]] bool is_paced(const Tenant& tenant) const { return dominance_detector_.is_paced(tenant); }
@@ -69,6 +78,10 @@ class TenantScheduler {
   [[nodiscard]] std::map<std::string, TenantCounters> get_tenant_counters() const;
 
  private:
+  bool is_node_busy(MonotonicTime now);
+  void extend_refusals(MonotonicTime now);
+  void record_refusal(Tenant& tenant, bool is_retry, MonotonicTime now);
+  void refuse_request(ScheduledRequest& request, MonotonicTime now);
   bool admit_request(const ScheduledRequest& request, MonotonicTime now);
   bool take_quota_token(Tenant& tenant, MonotonicTime now);
   void start_request(ScheduledPointer request);
@@ -95,9 +108,14 @@ class TenantScheduler {
   // Those with queued requests or steps. A timer is pending unless it is empty.
   std::vector<std::shared_ptr<Tenant>> waiting_tenants_;
   DominanceDetector dominance_detector_;
-  bool is_any_tenant_shedding_ = false;  // As of the latest round.
-  MonotonicTime round_time_;             // Of the latest round, or of the first wait after it.
+  std::optional<MonotonicTime> refusal_end_time_;  // No tenant sheds load or throttles retries after it.
+  MonotonicTime frame_time_;                       // Of the latest may_shed_requests.
+  MonotonicTime round_time_;                       // Of the latest round, or of the first wait after it.
   bool is_draining_ = false;
+  // The latest sample of is_node_busy.
+  MonotonicTime load_sample_time_;
+  Duration sampled_blocked_time_{};
+  bool is_node_busy_ = false;
   int64_t total_cost_ = 0;
   size_t immediate_start_count_ =
       0;  // Of the requests that have started without a round in this iteration of the loop.

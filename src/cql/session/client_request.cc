@@ -235,7 +235,7 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   LoopState& loop = client->loop;
   const MonotonicTime now = loop.scheduler.get_time();
   if (is_started) {
-    loop.tenant_scheduler.finish_request(*this, response_bytes, now);
+    loop.tenant_scheduler.finish_request(*this, status, response_bytes, now);
     loop.admission.finish_request(*this, status, std::max(response_bytes, held_bytes_), now);
     permit_.release_all();
     definition_permits_.clear();

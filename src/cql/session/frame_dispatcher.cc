@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/counter.h"
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/protocol/request.h"
@@ -18,6 +19,9 @@ using ClientPointer = std::shared_ptr<ClientState>;
 
 // Cassandra's limit. A longer frame is taken for garbage, and ends the connection.
 constexpr size_t kMaxDiscardedBytes = size_t{256} << 20;
+
+const Counter kThrottledRetries("throttled_retries_total",
+                                "Retried writes that were refused on arrival because most others had been refused.");
 
 size_t get_body_limit(const ClientState& client) {
   return client.handshake_state == HandshakeState::kReady ? client.loop.node.options.admission.max_request_bytes
@@ -49,13 +53,24 @@ bool shed_statement(ClientState& client, const FrameHeader& header, std::string_
   if (!scheduler.may_shed_requests() || !is_statement(header.opcode)) [[likely]] {
     return false;
   }
+  const std::optional<int64_t> timestamp_micros = peek_timestamp(header.opcode, body);
+  const bool is_retry = client.stamper.is_retry(timestamp_micros);
   const std::shared_ptr<Tenant> tenant = preview_tenant(client, header.opcode, body);
-  const bool is_late = client.stamper.is_probably_late(peek_timestamp(header.opcode, body), client.arrival_time);
-  if (!scheduler.shed_request(*tenant, &client, is_late) || is_topology_query(header.opcode, body)) return false;
+  static const absl::Status kError = make_error(ErrorCode::kOverloaded, "Too many requests; this one was not executed");
+  if (is_retry && is_write_frame(client, header.opcode, body) && scheduler.throttle_retry(*tenant)) {
+    kThrottledRetries.add_count();
+    // The first attempt is probably still running.
+    client.send_delayed_refusal(header.stream_id, kError);
+    record_refusal(client.loop, tenant);
+    return true;
+  }
+  const bool is_late = client.stamper.is_probably_late(timestamp_micros, client.arrival_time);
+  if (!scheduler.shed_request(*tenant, &client, is_late, is_retry) || is_topology_query(header.opcode, body))
+    return false;
   static const std::string kFrame = [] {
     std::string frame;
     const size_t frame_offset = begin_frame(frame, 0, Opcode::kError, 0);
-    frame += encode_error(make_error(ErrorCode::kOverloaded, "Too many requests; this one was not executed"));
+    frame += encode_error(kError);
     finish_frame(frame, frame_offset, false);
     return frame;
   }();

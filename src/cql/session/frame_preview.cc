@@ -53,6 +53,18 @@ const std::shared_ptr<Tenant>& preview_tenant(ClientState& client, Opcode opcode
                      : select_text_tenant(client, peek_query_text(body), client.sequencer.get_keyspace());
 }
 
+bool is_write_frame(ClientState& client, Opcode opcode, std::string_view body) {
+  if (opcode == Opcode::kQuery) {
+    Footprint footprint;
+    footprint.add_unparsed_statement(peek_query_text(body));
+    return footprint.writes_rows;
+  }
+  if (opcode != Opcode::kExecute) return opcode == Opcode::kBatch;
+  const std::optional<PreparedId> id = decode_prepared_id(peek_prepared_id(body));
+  const CompiledPointer* statement = id ? find_prepared_statement(client, *id) : nullptr;
+  return statement != nullptr && (*statement)->dml != nullptr && !(*statement)->dml->is_select();
+}
+
 bool is_topology_query(Opcode opcode, std::string_view body) {
   if (opcode != Opcode::kQuery) return false;
   // A write to that keyspace is refused, and a batch that begins with one is refused whole.

@@ -90,6 +90,11 @@ class RequestStamper {
            *timestamp_micros <
                last_timestamp_micros_ + (arrival_time - last_start_time_ - clock::kMaxTimelyAge) / microseconds(1);
   }
+  // See RequestStart::is_retry.
+  [[nodiscard]] bool is_retry(std::optional<int64_t> timestamp_micros) const {
+    return timestamp_micros &&
+           *timestamp_micros < last_timestamp_micros_ - clock::kMaxTimelyAge / std::chrono::microseconds(1);
+  }
 
  private:
   friend class RequestStamp;
