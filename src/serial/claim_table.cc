@@ -109,11 +109,15 @@ AcceptorReply::ReservationState ClaimTable::add_claim(ShardId shard_id, const Cl
 bool ClaimTable::refuses_write(ShardId shard_id, const MutationHeader& header, std::string_view mutation) const {
   if (entries_.empty()) return false;
   const Version& version = header.version;
-  const EntryList others = find_overlaps(shard_id, replication::hash_written_partition(header),
-                                         hash_changed_row(mutation), version.clock_micros, version.clock_micros);
-  if (others.empty() || std::ranges::any_of(others, [&](const Entry* other) { return other->version == version; }))
-    return false;
-  return has_conflict({.version = version, .min_micros = version.clock_micros, .mutation = std::string(mutation)},
+  const PartitionHash partition = replication::hash_written_partition(header);
+  const RowHash row = hash_changed_row(mutation);
+  for (const RowHash claimed_row : {row, kAnyRow}) {
+    const auto [first, end] = entries_.equal_range({shard_id, partition, claimed_row, version.clock_micros});
+    if (std::any_of(first, end, [&](const auto& element) { return element.second.version == version; })) return false;
+  }
+  const EntryList others = find_overlaps(shard_id, partition, row, version.clock_micros, version.clock_micros);
+  return !others.empty() &&
+         has_conflict({.version = version, .min_micros = version.clock_micros, .mutation = std::string(mutation)},
                       others);
 }
 

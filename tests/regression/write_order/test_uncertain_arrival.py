@@ -100,6 +100,25 @@ def send_unstamped(client: StampedClient, *texts: str) -> list[Future[Any]]:
     return [future for _, future in requests]
 
 
+def test_bulk_load_of_several_connections_succeeds(shared_cluster: LocalCluster) -> None:
+    """The intervals of all writes overlap, and so do their cells, but each order gives the same data."""
+    columns = "id int, c int, label text STATIC, members set<int> STATIC, PRIMARY KEY (id, c)"
+    run_statement(shared_cluster, PAUSED_INDEX, f"CREATE TABLE IF NOT EXISTS app.bulk ({columns})")
+    run_statement(shared_cluster, PAUSED_INDEX, "DELETE FROM app.bulk WHERE id = 0")
+    node = shared_cluster.nodes[PAUSED_INDEX]
+    with StampedClient(node) as first_client, StampedClient(node) as second_client:
+        writes = []
+        with pause_node(shared_cluster):
+            time.sleep(0.1)
+            for index in range(40):
+                writes += send_unstamped(
+                    second_client if index % 2 else first_client,
+                    f"INSERT INTO app.bulk (id, c, label) VALUES (1, {index}, 'equal')",
+                    f"UPDATE app.bulk SET members = members + {{{index}}} WHERE id = 1",
+                )
+        check_promise([get_outcome(write) for write in writes], [ACKNOWLEDGED] * len(writes), "the outcomes")
+
+
 @pytest.mark.parametrize(
     ("key", "assignment", "condition", "removal_condition"),
     [
