@@ -19,7 +19,8 @@ Any two quorums share an acceptor, which refuses the second of two requests that
 | Any other plain write in the interval | The search finds it | An origin that has the claim refuses it |
 | `TRUNCATE` | The write is refused, as before | It is discarded with the table's other writes |
 
-The last plain case has no quorum: a write that a fault keeps uncommitted during the search is still missed ([F9](bugs/F9-paused-node-dates-unstamped-write-late.md)).
+The last plain case has no quorum. A write that a fault keeps uncommitted during the search is still missed ([F9](bugs/F9-paused-node-dates-unstamped-write-late.md)),
+and so is one that follows it at the replica that lacks the claim ([K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md)).
 
 ## Options
 
@@ -38,3 +39,18 @@ Counted from the arrival, that wait has already passed after a long pause, and t
 
 A claim is in memory, like a reservation. Logging it would add a sync and two status messages on each replica.
 An acceptor that has inherited a barrier from the interval does not answer, and the other two decide.
+
+## Measurements
+
+Three nodes with one loop and 256 MiB each, and six connections with 5,000 unprepared writes in flight each, all on two cores of a busy machine. The nodes were paused for 60 ms
+after every 100 ms of running, for 4 s. Old and new alternated three times, and the new build has some unrelated optimizations of the write path.
+
+| Load | Before, thousand writes per second | After | Writes that claimed | Failed writes before; after |
+| --- | --- | --- | --- | --- |
+| Distinct partitions | 31.4, 19.9, 28.4 | 30.2, 25.3, 24.6 | 7 to 11% | None |
+| Distinct rows of one partition | 27.6, 28.0, 21.4 | 23.9, 22.3, 25.5 | 8 to 16% | None |
+| Additions to the sets of 50 rows | 14.4, 12.7, 13.4 | 11.2, 10.0, 9.5 | 13 to 15% | 0, 6.8%, 0; 2.7%, 11.3%, 0.8% |
+
+The first two differ by less than the noise. The third is about a quarter slower and fails more often, with `Overloaded` and `WriteTimeout`: its runs last until the age limit of 7 s.
+There, each write is compared with all overlapping claims of its row. In a profile, the table of claims took 5% of the samples. Two thirds of that were writes that listed those claims to find their own,
+which is now a lookup; the table above precedes that change. A write with a timestamp tests one more empty map, and only if it is below its shard's latest barrier.

@@ -1,8 +1,8 @@
 # K1306: A list write without a timestamp that waited in a paused node undoes a later removal
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model) of the fix of K1300
-- **Test:** none yet
+- **Test:** `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval`
 
 ## Symptom
 
@@ -10,13 +10,14 @@ An append or assignment waited for 0.8 s with a request behind it. A later `l = 
 
 ## Cause
 
-By the code: only the barrier protects a removal that found no element, and since [K1300](K1300-version-precedes-sending.md) such a write has the version of the end of its arrival. The check of the interval searches only stored cells.
+Only the barrier protects a removal that found no element, and since [K1300](K1300-version-precedes-sending.md) such a write has the version of the end of its arrival. The check of the interval searched only stored cells.
 
 ## Fix
 
-Dating the write by the start of its arrival prevented this, but caused K1300. Refusing every such list write would fail bulk loads in a backlog.
-Proposed: send the lower bound with the write and the conditional operation, and test the barriers against it.
+The write [claims its interval](../arrival-claims.md) at the acceptors. Of a claim and a barrier within its interval that share cells, the second is refused.
+Dating the write by the start of its arrival had prevented this too, but caused K1300.
 
 ## Cost
 
-None yet.
+One more round trip for a write with an uncertain arrival. It gets `WriteTimeout` beside any list edit or conditional write of its cells from the interval, even one that removed another value or was not applied.
+No new format: a replica of release 0.6 grants every claim.

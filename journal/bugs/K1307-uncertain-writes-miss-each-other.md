@@ -1,21 +1,23 @@
 # K1307: Two writes without timestamps that waited in one paused node can change their order
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model) of the fix of K1300
-- **Test:** none yet
+- **Test:** `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`
 
 ## Symptom
 
 An `INSERT` undid a `DELETE` that another connection had sent to the same paused node 0.2 s later, in 8 of 8 rows (P9.1). Each had a request behind it. Release 0.6 has this too.
+So did a `DELETE` that waited in another paused node, and one with a timestamp.
 
 ## Cause
 
-By the code: both are checked before either is logged, so the arrivals of the requests behind them decide.
+Both were checked before either was logged, so the arrivals of the requests behind them decided.
 
 ## Fix
 
-Not attempted. Proposed: register such writes in the node before their check, and refuse one of two that conflict and whose intervals overlap.
+Each [claims its interval](../arrival-claims.md) at two acceptors, and the second of two conflicting claims is refused. An origin that has a claim also refuses a conflicting write with a version in its interval.
+[K1460](K1460-origin-without-claim-accepts-delayed-write.md) remains.
 
 ## Cost
 
-None yet.
+As for [K1306](K1306-unstamped-append-passes-barrier.md). The refused write is the one that reaches the replicas second, so it can be the one with a timestamp.
