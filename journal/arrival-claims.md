@@ -51,6 +51,9 @@ after every 100 ms of running, for 4 s. Old and new alternated three times, and 
 | Distinct rows of one partition | 27.6, 28.0, 21.4 | 23.9, 22.3, 25.5 | 8 to 16% | None |
 | Additions to the sets of 50 rows | 14.4, 12.7, 13.4 | 11.2, 10.0, 9.5 | 13 to 15% | 0, 6.8%, 0; 2.7%, 11.3%, 0.8% |
 
-The first two differ by less than the noise. The third is about a quarter slower and fails more often, with `Overloaded` and `WriteTimeout`: its runs last until the age limit of 7 s.
+The first two differ by less than the noise. The third was about a quarter slower and failed more often, with `Overloaded` and `WriteTimeout`: its runs lasted until the age limit of 7 s.
 There, each write is compared with all overlapping claims of its row. In a profile, the table of claims took 5% of the samples. Two thirds of that were writes that listed those claims to find their own,
-which is now a lookup; the table above precedes that change. A write with a timestamp tests one more empty map, and only if it is below its shard's latest barrier.
+which is now a lookup. After that change, three more alternating runs of the third load gave 15.2, 13.2 and 7.9 before, and 15.3, 12.9 and 8.5 after.
+Of their writes, 1.4%, 4.1% and 69% failed before, and 0, 0 and 5.4% after, so that load is beyond the capacity of both builds.
+
+A write with a timestamp tests one more empty map, and only if it is below its shard's latest barrier.

@@ -37,6 +37,10 @@ def pause_node(cluster: LocalCluster) -> Iterator[None]:
         cluster.resume_nodes(PAUSED_INDEX)
 
 
+def is_any_shed(outcomes: list[object]) -> bool:
+    return any(getattr(outcome, "code", None) in (UNAVAILABLE, OVERLOADED) for outcome in outcomes)
+
+
 def execute_after_pause(cluster: LocalCluster, *templates: str) -> tuple[int, list[object]]:
     """Sends the statements and a read at the end of a pause. Returns the wall time before that, and their outcomes.
 
@@ -51,7 +55,7 @@ def execute_after_pause(cluster: LocalCluster, *templates: str) -> tuple[int, li
                 requests = [client.make_unstamped_frame(text) for text in (*texts, make_select(-1))]
                 client.send_bytes(b"".join(frame for frame, _ in requests))
             outcomes = [get_outcome(future) for _, future in requests[:-1]]
-        if not any(getattr(outcome, "code", None) in (UNAVAILABLE, OVERLOADED) for outcome in outcomes):
+        if not is_any_shed(outcomes):
             return now_micros, outcomes
         time.sleep(1)
     raise AssertionError(f"the node shed all {MAX_TRIAL_COUNT} trials: {outcomes}")
@@ -104,19 +108,24 @@ def test_bulk_load_of_several_connections_succeeds(shared_cluster: LocalCluster)
     """The intervals of all writes overlap, and so do their cells, but each order gives the same data."""
     columns = "id int, c int, label text STATIC, members set<int> STATIC, PRIMARY KEY (id, c)"
     run_statement(shared_cluster, PAUSED_INDEX, f"CREATE TABLE IF NOT EXISTS app.bulk ({columns})")
-    run_statement(shared_cluster, PAUSED_INDEX, "DELETE FROM app.bulk WHERE id = 0")
+    run_statement(shared_cluster, PAUSED_INDEX, "SELECT c FROM app.bulk WHERE id = 0")
     node = shared_cluster.nodes[PAUSED_INDEX]
-    with StampedClient(node) as first_client, StampedClient(node) as second_client:
-        writes = []
-        with pause_node(shared_cluster):
-            time.sleep(0.1)
-            for index in range(40):
-                writes += send_unstamped(
-                    second_client if index % 2 else first_client,
-                    f"INSERT INTO app.bulk (id, c, label) VALUES (1, {index}, 'equal')",
-                    f"UPDATE app.bulk SET members = members + {{{index}}} WHERE id = 1",
-                )
-        check_promise([get_outcome(write) for write in writes], [ACKNOWLEDGED] * len(writes), "the outcomes")
+    for key in range(MAX_TRIAL_COUNT):
+        with StampedClient(node) as first_client, StampedClient(node) as second_client:
+            writes = []
+            with pause_node(shared_cluster):
+                time.sleep(0.1)
+                for index in range(40):
+                    writes += send_unstamped(
+                        second_client if index % 2 else first_client,
+                        f"INSERT INTO app.bulk (id, c, label) VALUES ({key}, {index}, 'equal')",
+                        f"UPDATE app.bulk SET members = members + {{{index}}} WHERE id = {key}",
+                    )
+            outcomes = [get_outcome(write) for write in writes]
+        if not is_any_shed(outcomes):
+            break
+        time.sleep(1)
+    check_promise(outcomes, [ACKNOWLEDGED] * len(writes), "the outcomes")
 
 
 @pytest.mark.parametrize(
