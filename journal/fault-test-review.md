@@ -290,9 +290,11 @@ Another model restored them, and those restorations have had no second reader.
 | `reservation_test.cc` | A condition had to wait for 400 ms instead of 800 ms. | **Restored** as two further tests. Those with 400 ms remain, because only they show that a release ends the wait before the lease does. |
 | `connection_order_test.cc` | No `is_certain()` for the request with 20 ms of uncertainty, or for the stamped one. | **Restored.** |
 
-A run of random seeds found one violation that concerns none of these rows and has no diagnosis. In `cql` seed 10017614 on `b2387cfb`,
+A run of random seeds found one violation that concerns none of these rows. In `cql` seed 10017614 on `b2387cfb`,
 a client whose clock is 1.9 s behind writes a cell with a TTL of 1 s after an outage. A read returns it 1.5 s after
-the expiry that its timestamp gives.
+the expiry that its timestamp gives. After a power loss of all nodes, with one wall clock 28 s behind, the cluster time had resumed 2.18 s behind the true time, as a replay
+with a print of both showed. So that client's clock was 0.24 s ahead of the cluster time, and the cell had lived for 0.4 s of it. [Expiry follows the cluster time](../docs/clock.md),
+whereas `Promises::may_be_live` compares true times and allows no such lag. The model is unchanged, so another seed can fail in this way. This one has had another history since.
 
 ### Promises of release 0.7
 
