@@ -28,6 +28,27 @@ Messages are those sent and received. The machine was shared with builds.
 - **While east has no time server, west's majority needs europe**, 140 ms away. West's median write then takes 135 ms until the replacement ends, after 7 s.
   [Racks](racks.md) keep a region's three servers from failing together; the scenario has none.
 
+A second run with K1440 and K1441 kept its time servers through the heal. Its heal had a p99 of 404 ms in east, against 289 before, on a saturated machine; neither
+run has TLS, so they do not show the gain of K1441. In both, the slow seconds are the two in which europe's writes go to the other regions' replicas.
+
+## The rehearsal
+
+30 machines of 4 cores with TLS, both changes, no profile, 12,000 writes/s and as many reads, 400 tenants, and phases of half the length. A quarter of the writes were of keys that
+all regions write. In both power losses the unsynced writes were dropped. No answer was wrong, and 23 of 4.3 million writes failed outside the cut-off region.
+About 18 of those ended with the connection to the node without power.
+
+| Phase | Write p99, east / west / europe, ms | Of the shared keys | Converged, s |
+| --- | --- | --- | --- |
+| Steady | 79 / 75 / 150 | 70 / 71 / 133 | |
+| Upgrade | 86 / 147 / 177 | 86 / 146 / 162 | |
+| Power loss in the upgrade, and restart | 97 / 497 / 112 | 99 / 885 / 111 | 4 |
+| Power loss, and restart | 416 / 148 / 168 | 415 / 148 / 163 | 3 |
+| Europe cut off | 84 / 81 | 78 / 78 | |
+| Heal | 90 / 89 | 87 / 87 | 3 |
+
+The heal took 2,800 handshakes, and the median uncertainty stayed at 62 ms. East's median write rose from 71 to 79 ms during the run, and the mean wait for the clock from 0 to 6 ms, which points to drift of
+the wall clocks; they had been set only once. On 300 machines they were therefore slewed every 10 s, as NTP would.
+
 ## Handshakes
 
 200 event loops of one process dialled one node with TLS, on six shared cores, while a task was posted to its control loop each millisecond. Three alternating runs.
