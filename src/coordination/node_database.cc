@@ -4,6 +4,7 @@
 #include "base/counter.h"
 #include "clock/timeouts.h"
 #include "coordination/conflict_search.h"
+#include "coordination/successor_wait.h"
 #include "model/mutation.h"
 #include "model/token.h"
 #include "replication/environment.h"
@@ -124,7 +125,7 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
   }
   PartsCopy copy = copy_parts(parts);
   if (!assigned.is_certain() && result.late_check != LateCheck::kUncontested) [[unlikely]] {
-    const Outcome outcome = co_await admit_late_parts(assigned, parts, result.late_check == LateCheck::kRedundant);
+    const Outcome outcome = co_await admit_late_parts(assigned, parts, result.late_check);
     if (outcome != Outcome::kSuccess) co_return on_done({outcome, Effect::kNone});
   }
   auto write = std::make_unique<PendingWrite>(PendingWrite{std::move(on_done), assigned, std::move(copy)});
@@ -175,13 +176,23 @@ Coroutine<WriteResult> NodeDatabase::join_earlier_attempt(const AssignedVersion&
 }
 
 Coroutine<Outcome> NodeDatabase::admit_late_parts(const AssignedVersion& assigned, std::vector<batch::Part>& parts,
-                                                  bool is_redundant) {
+                                                  LateCheck late_check) {
   kLateWrites.add_count();
+  const bool is_redundant = late_check == LateCheck::kRedundant;
   // Stale retries would use the spare CPU time for seconds after a fault, whereas a bulk loader only has to slow down.
   const Duration queue_timeout = is_redundant || assigned.start.is_retry ? LateWriteGate::kEvidenceTimeout
                                                                          : clock::kMaxWriteAge - get_age(assigned);
   LateWriteGate::Admission admission = co_await await_callback<LateWriteGate::Admission>([&](auto on_done) {
-    late_write_gate_.admit_write(assigned, std::move(parts), queue_timeout, is_redundant, std::move(on_done));
+    const auto pending = std::make_shared<Callback<LateWriteGate::Admission>>(std::move(on_done));
+    const auto finish_once = [pending](LateWriteGate::Admission result) {
+      if (*pending) std::exchange(*pending, nullptr)(std::move(result));
+    };
+    // Without the home replica, each search takes several round trips to other regions.
+    if (late_check == LateCheck::kContestedRemotely && environment_.format_gate.is_active(format::kFormat6)) {
+      await_successor(environment_.shard_client, assigned, parts.front(),
+                      [finish_once] { finish_once({Outcome::kSuccess}); });
+    }
+    late_write_gate_.admit_write(assigned, std::move(parts), queue_timeout, is_redundant, finish_once);
   });
   parts = std::move(admission.parts);
   co_return admission.outcome == Outcome::kSuccess&& get_age(assigned) > kMaxSearchAge ? Outcome::kTimeout
@@ -212,7 +223,7 @@ Coroutine<Outcome> NodeDatabase::check_arrival_interval(AssignedVersion assigned
     if (result.outcome == Outcome::kOverloaded) co_return Outcome::kOverloaded;
     if (result.late_check == LateCheck::kUncontested) co_return Outcome::kSuccess;
   }
-  co_return co_await admit_late_parts(assigned, parts, /*is_redundant=*/false);
+  co_return co_await admit_late_parts(assigned, parts, LateCheck::kUnknown);
 }
 
 NodeDatabase::PartsCopy NodeDatabase::copy_parts(std::span<const batch::Part> parts) {

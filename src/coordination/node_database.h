@@ -94,7 +94,7 @@ class NodeDatabase final : public Database {
                                                            const batch::Part& part);
   // Succeeds once the order of late `parts` is certain, and removes those that later writes have superseded.
   Coroutine<replication::Outcome> admit_late_parts(const clock::AssignedVersion& assigned,
-                                                   std::vector<batch::Part>& parts, bool is_redundant);
+                                                   std::vector<batch::Part>& parts, replication::LateCheck late_check);
   // Succeeds if no write from the interval of an uncertain arrival conflicts with `parts`.
   Coroutine<replication::Outcome> check_arrival_interval(clock::AssignedVersion assigned,
                                                          std::vector<batch::Part> parts, bool is_batch);

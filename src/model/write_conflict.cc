@@ -182,8 +182,8 @@ bool ConflictDetector::has_conflict() const {
   return has_concurrent_write_ || (may_hide_concurrent_write_ && !changes_one_cell_ && !is_superseded());
 }
 
-bool ConflictDetector::is_superseded() const {
-  if (has_concurrent_write_ || !may_hide_concurrent_write_) return false;
+bool ConflictDetector::is_overwritten() const {
+  if (has_concurrent_write_ || first_override_micros_ == kNeverMicros) return false;
   const auto is_covered = [this](const auto& part) { return part.cover_micros <= first_override_micros_; };
   const auto is_row_covered = [&](const WrittenRow& row) {
     return is_covered(row) || (!row.is_deleted && std::ranges::all_of(row.cells, is_covered));

@@ -66,7 +66,10 @@ class ConflictDetector {
 
   // Whether one successor overrides all that remains of the mutation, so that it has taken effect just before it,
   // without being logged. Between two successors, a reader would have had to see a part of the mutation.
-  [[nodiscard]] bool is_superseded() const;
+  [[nodiscard]] bool is_overwritten() const;
+
+  // Whether that holds, and a replica may lack the successor.
+  [[nodiscard]] bool is_superseded() const { return may_hide_concurrent_write_ && is_overwritten(); }
 
   // Whether a higher version may hide a concurrent write, which a replica that lacks the former would still show.
   [[nodiscard]] bool has_higher_version() const { return has_higher_version_; }

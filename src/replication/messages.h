@@ -48,7 +48,8 @@ enum class MessageType : uint8_t {
   kGrantRevocationReply = 53,
   kOpenWritesQuery = 54,
   kOpenWritesReply = 55,
-  kRetryCheck = 56,  // Since format 6. A kLateWriteCheck that the RetryGate may refuse.
+  kRetryCheck = 56,      // Since format 6. A kLateWriteCheck that the RetryGate may refuse.
+  kSuccessorWatch = 57,  // Since format 6. A LateWriteCheckMessage with WriteRequest::awaits_successor.
 };
 
 using RequestId = uint64_t;
@@ -114,6 +115,9 @@ struct WriteRequestMessage {
                   checked_barriers)
 };
 
+// Sending a larger mutation to another region costs more than a search.
+inline constexpr size_t kMaxRemoteCheckBytes = 4096;
+
 // See WriteRequest::max_visible_micros. It is answered with a WriteReplyMessage.
 struct LateWriteCheckMessage {
   ClockMicros max_visible_micros = 0;
@@ -134,6 +138,8 @@ enum class WriteState : uint8_t {
   // Since format 5, for a LateWriteCheckMessage.
   kContested = 8,    // It needs a search. A nonzero `sequence` is an earlier attempt that it cannot join.
   kUncontested = 9,  // The sender has logged no write that it could conflict with.
+  kSuperseded =
+      10,  // Since format 6, for a watch. Its successor has committed, as entry `sequence` of stream `region`.
 };
 
 // What the sender of a write reply has granted to the replica in the coordinator's region.

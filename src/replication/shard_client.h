@@ -31,6 +31,9 @@ struct WriteRequest {
   ClockMicros max_visible_micros = 0;
   std::string checked_barriers;  // The concatenated WriteResult::barriers that do not conflict with the mutation.
   bool is_retry = false;         // Of a check. It ends with kOverloaded if the home replica's RetryGate refuses it.
+  // Of a check, which then only waits at the remote replicas. It succeeds once one has applied a successor, which the
+  // node's read floor then covers; see SuccessorWatches. Requires format 6.
+  bool awaits_successor = false;
 
   [[nodiscard]] bool is_check() const { return max_visible_micros != 0; }
 };

@@ -28,8 +28,9 @@ enum class Effect : uint8_t {
 // What the check of a late write has found, if it did not succeed.
 enum class LateCheck : uint8_t {
   kUnknown,
-  kRedundant,    // The home replica has logged an earlier attempt that it cannot join.
-  kUncontested,  // No write of its cells with an equal or higher timestamp was visible at its arrival.
+  kRedundant,          // The home replica has logged an earlier attempt that it cannot join.
+  kContestedRemotely,  // A remote replica has found a possible conflict before the home replica gave a verdict.
+  kUncontested,        // No write of its cells with an equal or higher timestamp was visible at its arrival.
 };
 
 constexpr Effect get_usual_effect(Outcome outcome) {

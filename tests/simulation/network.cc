@@ -18,6 +18,12 @@ bool has_type(const Route& route, std::string_view message, replication::Message
   return route.protocol == Protocol::kReplication && message.starts_with(static_cast<char>(type));
 }
 
+bool reports_successor(const Route& route, std::string_view message) {
+  replication::WriteReplyMessage reply;
+  return has_type(route, message, replication::MessageType::kWriteReply) &&
+         replication::decode_body(message.substr(1), reply) && reply.state == replication::WriteState::kSuperseded;
+}
+
 }  // namespace
 
 Network::Network(Simulator& simulator, bool has_wan_delay)
@@ -72,6 +78,7 @@ bool Network::send_message(NodeId sender_id, const Route& route, std::string_vie
     return true;
   if (has_type(route, message, replication::MessageType::kBacklogRequest)) simulator_.record_event("backlog request");
   if (has_type(route, message, replication::MessageType::kCompressed)) simulator_.record_event("compressed transfer");
+  if (reports_successor(route, message)) simulator_.record_event("reported successor");
   const Duration base_delay = get_one_way_delay(sender_id, route.node_id);
   const Duration jitter = base_delay / 20 + endpoints_[sender_id].jitter + endpoints_[route.node_id].jitter;
   Duration& arrival_time = link.last_arrival_times[to_underlying(route.channel)];

@@ -35,6 +35,7 @@ BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults"
 COUNTER_SCENARIO = "cql --with counters,retries,equal_calls"
 TIMESTAMP_SCENARIO = "cql --with explicit_timestamps,clock_errors --without counters,faults"
 WITNESSES = ScriptedTests("RegionalFailoverTest.*ServesNoStaleRead")
+SILENT_HOME = ScriptedTests("SilentHomeTest.*")
 ROUND_TRIPS = ScriptedTests("RoundTripTest.*", "tests/unit/catalog_test")
 ABSENCE = ScriptedTests("*Absent*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
@@ -454,6 +455,34 @@ PLANTED_BUGS = [
         "std::optional(reply.epoch)) < 2)",
         "std::optional(reply.epoch)) < 1)",
         ScriptedTests("LateWriteCheckTest.*"),
+    ),
+    PlantedBug(
+        "reporting an overwrite of some cells as a successor",
+        "src/replication/replica/successor_watches.cc",
+        "!detector.has_conflict() && detector.is_overwritten()",
+        "detector.has_higher_version() && !detector.has_concurrent_write()",
+        SILENT_HOME,
+    ),
+    PlantedBug(
+        "reporting a write that precedes the arrival as a successor",
+        "src/replication/replica/successor_watches.cc",
+        "detector(mutation, max_visible_micros)",
+        "detector(mutation, std::min(header.version.clock_micros, max_visible_micros))",
+        SILENT_HOME,
+    ),
+    PlantedBug(
+        "acknowledging a late write without publishing its successor",
+        "src/coordination/successor_wait.cc",
+        "kSuccessors.add_count();",
+        "kSuccessors.add_count(); return on_superseded();",
+        SILENT_HOME,
+    ),
+    PlantedBug(
+        "publishing a read floor that lacks the successor",
+        "src/replication/coordinator/late_write_checks.cc",
+        "shards_[to_underlying(write.shard_id)].record_commit(reply.region, reply.sequence);",
+        "",
+        SILENT_HOME,
     ),
     PlantedBug(
         "hedging every slow write (K123)",

@@ -7,17 +7,24 @@
 namespace tidemark::replication {
 namespace {
 
-// Sending a larger mutation to another region costs more than a search.
-constexpr size_t kMaxRemoteCheckBytes = 4096;
-
 // After this time without an answer, the remaining replicas are asked. It exceeds the usual commit of an earlier
 // attempt.
 constexpr Duration kCheckHedgeDelay = std::chrono::milliseconds(100);
 constexpr Duration kCheckTimeout = std::chrono::seconds(1);
 
+MessageType select_check_type(const WriteRequest& request, const format::FormatGate& format_gate) {
+  if (request.awaits_successor) return MessageType::kSuccessorWatch;
+  const bool is_gated = request.is_retry && format_gate.is_active(format::kFormat6);
+  return is_gated ? MessageType::kRetryCheck : MessageType::kLateWriteCheck;
+}
+
 }  // namespace
 
 void WriteCoordinator::start_check(RequestId id, Write& write) {
+  if (write.request.awaits_successor) {
+    writes_.set_timer(id, write, write.start_time + context_.options.request_timeout);
+    return check_remote_replicas(id, write, 2);
+  }
   const NodeId home_id = shards_[to_underlying(write.shard_id)].routes[context_.region];
   const auto refusal = context_.retry_refusal_times.find(home_id);
   if (write.request.is_retry && refusal != context_.retry_refusal_times.end() &&
@@ -38,8 +45,7 @@ bool WriteCoordinator::send_check(RequestId id, Write& write, RegionIndex region
   const LateWriteCheckMessage message{
       request.max_visible_micros, {id, 0, ReplyMode::kNone, request.version_micros, request.mutation, context_.region}};
   const NodeId replica_id = shards_[to_underlying(write.shard_id)].select_route(context_, region);
-  const bool is_gated = request.is_retry && context_.format_gate.is_active(format::kFormat6);
-  const MessageType type = is_gated ? MessageType::kRetryCheck : MessageType::kLateWriteCheck;
+  const MessageType type = select_check_type(request, context_.format_gate);
   if (!context_.send_message(replica_id, write.shard_id, type, message)) return false;
   write.open_attempts |= uint64_t{1} << region;
   return true;
@@ -53,8 +59,14 @@ void WriteCoordinator::check_remote_replicas(RequestId id, Write& write, size_t 
 }
 
 void WriteCoordinator::handle_check_reply(RequestId id, Write& write, const WriteReplyMessage& reply) {
+  if (reply.state == WriteState::kSuperseded) {
+    shards_[to_underlying(write.shard_id)].record_commit(reply.region, reply.sequence);
+    return finish_write(id, write, Outcome::kSuccess);
+  }
   write.open_attempts &= ~(uint64_t{1} << reply.region);
   if (reply.state == WriteState::kContested) {
+    if (reply.region != context_.region && !write.receipt_epochs[context_.region])
+      write.late_check = LateCheck::kContestedRemotely;
     if (reply.sequence != 0) write.late_check = LateCheck::kRedundant;
     return finish_write(id, write, Outcome::kUnavailable);
   }

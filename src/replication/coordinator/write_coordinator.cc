@@ -200,6 +200,7 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
       return handle_receipt(reply.request_id, *write, reply);
     case WriteState::kContested:
     case WriteState::kUncontested:
+    case WriteState::kSuperseded:
       return;
     case WriteState::kUnavailable:
       shards_[to_underlying(write->shard_id)].avoid_node(sender_id);

@@ -22,6 +22,7 @@ class Origin {
 
   void handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part);
   void check_late_write(NodeId sender_id, const LateWriteCheckMessage& check, bool is_retry);
+  void watch_for_successor(NodeId sender_id, const LateWriteCheckMessage& check);
   void handle_acknowledgement(const AcknowledgementMessage& acknowledgement);
 
   // See LocalReplica::find_stream_position.

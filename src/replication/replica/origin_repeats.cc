@@ -1,4 +1,5 @@
-// How an Origin checks late writes, and lets a repeated attempt share the entry of the first one (docs/write-order.md).
+// How an Origin checks and watches late writes, and lets a repeated attempt share the entry of the first one
+// (docs/write-order.md).
 #include <algorithm>
 
 #include "replication/lease/floor_lease.h"
@@ -40,6 +41,19 @@ void Origin::check_late_write(NodeId sender_id, const LateWriteCheckMessage& che
   } else {
     answer_repeated_attempt(requester, sequence);
   }
+}
+
+void Origin::watch_for_successor(NodeId sender_id, const LateWriteCheckMessage& check) {
+  const WriteRequestMessage& request = check.write;
+  if (!state_.lifecycle.is_active() || !is_well_formed_mutation(request.mutation)) return;
+  state_.streams.get_successor_watches().add_watch(
+      request.mutation, check.max_visible_micros, context_.scheduler.get_time() + context_.options.request_timeout,
+      [this, requester = Requester{sender_id, request.request_id}](const Entry& successor) {
+        if (!state_.lifecycle.is_active()) return;
+        send_write_reply(
+            state_, requester,
+            {.state = WriteState::kSuperseded, .region = successor.stream, .sequence = successor.sequence});
+      });
 }
 
 bool Origin::may_join_attempts(const WriteRequestMessage& request) {

@@ -143,6 +143,9 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
     case MessageType::kRetryCheck:
       return decode_and_handle<LateWriteCheckMessage>(
           body, [&](auto& check) { origin_.check_late_write(sender_id, check, type == MessageType::kRetryCheck); });
+    case MessageType::kSuccessorWatch:
+      return decode_and_handle<LateWriteCheckMessage>(
+          body, [&](auto& check) { origin_.watch_for_successor(sender_id, check); });
     case MessageType::kAppend:
       return decode_and_handle<AppendMessage>(body, [&](const AppendMessage& append) {
         if (append.header.region < kReplicaCount) followers_[append.header.region].handle_append(append);
@@ -228,6 +231,7 @@ void Replica::handle_tick() {
   static_cast<void>(state_.streams.find_future_version(kAnyPartition));
   state_.streams.forget_hedged_entries();
   state_.streams.evict_recent_writes();
+  state_.streams.get_successor_watches().remove_expired_watches(context_.scheduler.get_time());
   state_.streams.mark_overdue(reported_at_last_tick_);
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     raise_vector(reported_at_last_tick_, state_.peers[region].applied);

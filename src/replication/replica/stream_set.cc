@@ -35,6 +35,9 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
     if (header) latest_versions_.prefetch_table(header->store_name.table_id);
     result = environment_.store.apply_mutation(shard_id_, entry.mutation);
     record_version(entry, header);
+    if (!successor_watches_.is_empty() && header && result == ApplyResult::kApplied) [[unlikely]] {
+      successor_watches_.handle_applied_entry(entry, *header);
+    }
     request_closed_timestamp();
   }
   stream.add_entry(entry);

@@ -16,6 +16,7 @@
 #include "replication/replica/recent_entries.h"
 #include "replication/replica/recent_writes.h"
 #include "replication/replica/stream.h"
+#include "replication/replica/successor_watches.h"
 #include "replication/replica/unconfirmed_entries.h"
 
 namespace tidemark::replication {
@@ -87,6 +88,7 @@ class StreamSet {
   void record_arrival(const Entry& entry, const Requester& requester);
   void forget_hedged_entries() { hedged_entries_.remove_old_entries(environment_.scheduler.get_time()); }
   void evict_recent_writes() { recent_writes_.evict_writes(environment_.read_clock().value_or(0)); }
+  SuccessorWatches& get_successor_watches() { return successor_watches_; }
 
   // Raises the vectors, closed timestamps, jumps and fork counts to those in `state`.
   void merge_state(const proto::ShardState& state);
@@ -235,6 +237,7 @@ class StreamSet {
   std::optional<MonotonicTime> lag_start_;
   LatestVersions latest_versions_;
   FutureVersions future_versions_;
+  SuccessorWatches successor_watches_;
   RecentWrites recent_writes_{environment_.region};
 
   std::array<Stream, kReplicaCount> streams_;
