@@ -27,8 +27,8 @@ class DeferredBatch {
     scheduler_.defer_task([this] { run_group(); });
   }
 
-  // Required before the first item. The group is not empty, and the handler may add items.
-  Callback<std::span<const Item>> handle_items;
+  // The group is not empty, and the handler may add items.
+  Callback<std::span<const Item>> handle_items = [](std::span<const Item>) {};
 
  private:
   void run_group() {

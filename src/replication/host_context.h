@@ -14,6 +14,7 @@
 #include "replication/environment.h"
 #include "replication/lazy_outbox.h"
 #include "replication/lease/lease_demand.h"
+#include "replication/local_commit.h"
 #include "replication/messages.h"
 #include "replication/relay_transport.h"
 #include "replication/repair/transfer_window.h"
@@ -122,8 +123,11 @@ struct HostContext : Environment {
   LogWriter log_writer;
   RequestId next_id;
   CoarseClock coarse_clock{*this};
-  // These name a replica by its shard, because it may be replaced before they run.
+  // A replica may be replaced before these run, so none refers to its object.
   DeferredBatch<StreamId> due_acknowledgements{scheduler};
+  DeferredBatch<ShardId> due_confirmations{scheduler};
+  DeferredBatch<ShardId> stream_progress{scheduler};
+  DeferredBatch<LocalCommit> local_commits{scheduler};
   RelayTransport relay_transport{*this};
   LazyOutbox lazy_outbox{scheduler, relay_transport};
   std::string message_buffer;

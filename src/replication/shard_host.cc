@@ -39,9 +39,17 @@ class LoopShardHost final : public ShardHost {
                                                     [this] { repair_scheduler_.request_planning(); });
       update_assignment(shard_id, assignment);
     }
-    context_.log_writer.prefetch_entry = [this](ShardId shard_id, RegionIndex stream) {
-      const Replica& replica = get_replica(shard_id);
-      stream == context_.region ? replica.prefetch_origin(stream) : replica.prefetch_follower(stream);
+    context_.log_writer.prefetch_members = [this](ShardId shard_id, RegionIndex stream) {
+      get_replica(shard_id).prefetch_members(stream, context_.region);
+    };
+    context_.log_writer.prefetch_queues = [this](ShardId shard_id, RegionIndex stream) {
+      get_replica(shard_id).prefetch_queues(stream, EntryStep::kSync);
+    };
+    context_.due_confirmations.handle_items = [this](std::span<const ShardId> shard_ids) {
+      for (const ShardId shard_id : shard_ids) get_replica(shard_id).send_confirmation();
+    };
+    context_.stream_progress.handle_items = [this](std::span<const ShardId> shard_ids) {
+      for (const ShardId shard_id : shard_ids) get_replica(shard_id).handle_stream_progress();
     };
     context_.due_acknowledgements.handle_items = [this](std::span<const StreamId> stream_ids) {
       const ClockMicros clock_micros = context_.read_clock().value_or(0);
@@ -247,7 +255,7 @@ class LoopShardHost final : public ShardHost {
         Replica* const replica = context_.replica_owners[to_underlying(shard_id)];
         if (replica == nullptr) return;
         if (type == MessageType::kWriteRequest || type == MessageType::kAcknowledgement)
-          replica->prefetch_origin(context_.region);
+          replica->prefetch_members(context_.region, context_.region);
         replica->handle_message(sender_id, type, body);
     }
   }

@@ -20,7 +20,7 @@ class GapReplayTest : public ScriptedCluster {
                                       .log = *boot.log,
                                       .store = *boot.store,
                                       .disk_evidence = *boot.disk_evidence});
-    replication::ReplicaState replica(context, kShardId, cluster_.assignments.at(kShardId), [] {});
+    replication::ReplicaState replica(context, kShardId, cluster_.assignments.at(kShardId));
     context.replicas[to_underlying(kShardId)] = &replica;
     replication::proto::ShardState state;
     state.set_is_periodic_summary(is_periodic);

@@ -104,7 +104,7 @@ TEST_F(SnapshotTest, ImportsChunkThatArrivedWhileItsTransferWasNotNeeded) {
                                     .store = *boot.store,
                                     .disk_evidence = *boot.disk_evidence});
   const replication::ShardAssignment assignment;
-  replication::ReplicaState state(context, ShardId{1}, assignment, [] {});
+  replication::ReplicaState state(context, ShardId{1}, assignment);
   state.peers.adopt_holder(0, {.node_id = NodeId{1}, .disk_id = 1});
   replication::proto::Status status;
   status.set_region(0);

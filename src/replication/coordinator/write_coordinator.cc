@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint8_t kMaxAttemptCount = 64;  // The width of Write::open_attempts.
 
-// The shortest wait before a write that a replica may have logged is sent again.
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(200);
 constexpr int kLatencyMultiplier = 3;
 constexpr Duration kBudgetPollInterval = std::chrono::milliseconds(75);
 
@@ -29,9 +27,13 @@ const Counter kRepeatedWrites("repeated_writes_total", "Write attempts that were
 WriteCoordinator::WriteCoordinator(HostContext& context, CoordinatedShards& shards)
     : context_(context),
       shards_(shards),
-      writes_(context.scheduler, [this](RequestId id, Write& write) { handle_timer(id, write); }) {}
+      writes_(context.scheduler, [this](RequestId id, Write& write) { handle_timer(id, write); }) {
+  unsent_local_writes_.handle_items = [this](std::span<const LocalWriteIndex> indexes) { send_local_writes(indexes); };
+  context.local_commits.handle_items = [this](std::span<const LocalCommit> commits) { finish_local_writes(commits); };
+}
 
 void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) {
+  if (is_local_write(shard_id, request)) return start_local_write(shard_id, std::move(request), std::move(on_done));
   const RequestId id = context_.allocate_request_id();
   Write& write =
       writes_.insert_request(id, {shard_id, std::move(request), std::move(on_done), context_.scheduler.get_time()});
@@ -127,8 +129,8 @@ void WriteCoordinator::send_to_remote_replicas(RequestId id, Write& write, size_
   }
 }
 
-void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
-  const MonotonicTime now = context_.scheduler.get_time();
+void WriteCoordinator::wait_for_replies(RequestId id, Write& write, std::optional<MonotonicTime> send_time) {
+  const MonotonicTime now = send_time ? *send_time : context_.scheduler.get_time();
   const Duration timeout = context_.options.request_timeout;
   Duration delay = get_retry_delay(shards_[to_underlying(write.shard_id)]) * (write.round_count + 1) +
                    get_transfer_allowance(write.request.mutation.size());
@@ -177,6 +179,7 @@ void WriteCoordinator::handle_timer(RequestId id, Write& write) {
 void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& reply) {
   const MonotonicTime now = context_.scheduler.get_time();
   if (HomeMonitor* home = context_.find_home(sender_id)) home->record_reply(now);
+  if (sender_id == context_.node_id) convert_local_write(reply.request_id);
   Write* write = writes_.find_request(reply.request_id);
   if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
   prefetch_callback(write->on_done);
@@ -214,14 +217,17 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
 void WriteCoordinator::handle_commit(RequestId id, Write& write, const WriteReplyMessage& reply) {
   const MonotonicTime now = context_.scheduler.get_time();
   shards_[to_underlying(write.shard_id)].record_commit(reply.region, reply.sequence);
-  if (!std::exchange(write.is_in_floor, true) && !write.request.is_check()) {
-    write_latency_.add_sample(std::min(now - write.start_time, kMinRetryDelay));
-    uncapped_write_latency_.add_sample(now - write.start_time);
-  }
+  if (!std::exchange(write.is_in_floor, true) && !write.request.is_check())
+    record_write_latency(now - write.start_time);
   if (!write.on_done) return finish_write(id, write, Outcome::kSuccess);
   write.lease_wait.confirm_receipt(reply.region, reply.sequence, context_.region);
   write.lease_wait.record_reply(reply, context_.region, now);
   acknowledge_durable_write(id, write);
+}
+
+void WriteCoordinator::record_write_latency(Duration latency) {
+  write_latency_.add_sample(std::min(latency, kMinRetryDelay));
+  uncapped_write_latency_.add_sample(latency);
 }
 
 void WriteCoordinator::handle_copy(RequestId id, Write& write, const WriteReplyMessage& reply) {

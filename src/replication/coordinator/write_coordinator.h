@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <deque>
 #include <optional>
 
 #include "replication/coordinator/coordinated_shard.h"
@@ -27,6 +28,9 @@ class WriteCoordinator {
   void report_open_writes(NodeId sender_id, ShardId shard_id, const OpenWritesQueryMessage& query);
 
  private:
+  // The shortest wait before a write that a replica may have logged is sent again.
+  static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(200);
+
   struct Write {
     ShardId shard_id{};
     WriteRequest request;
@@ -58,6 +62,31 @@ class WriteCoordinator {
     std::optional<WriteReplyMessage> first_copy;
   };
 
+  // A Write with one open attempt, at this loop's own replica.
+  struct LocalWrite {
+    LocalWrite(RequestId id, ShardId shard_id, WriteRequest&& request, Callback<WriteResult>&& on_done)
+        : on_done(std::move(on_done)), id(id), shard_id(shard_id), request(std::move(request)) {}
+
+    Callback<WriteResult> on_done;
+    RequestId id;
+    ShardId shard_id;
+    bool is_open = true;                      // False once it has finished or become a Write.
+    std::optional<MonotonicTime> start_time;  // When the replica received it.
+    WriteRequest request;
+  };
+
+  // In local_writes.cc.
+  [[nodiscard]] bool is_local_write(ShardId shard_id, const WriteRequest& request) const;
+  void start_local_write(ShardId shard_id, WriteRequest&& request, Callback<WriteResult>&& on_done);
+  void send_local_writes(std::span<const LocalWriteIndex> indexes);
+  void finish_local_writes(std::span<const LocalCommit> commits);
+  // Returns null unless it is open.
+  LocalWrite* find_local_write(LocalWriteIndex index);
+  LocalWrite take_local_write(LocalWrite& write);
+  // Replaces the LocalWrite with that id by a Write, if it is open.
+  void convert_local_write(RequestId id);
+  void convert_slow_local_writes();
+
   // For WriteRequest::is_check, in late_write_checks.cc.
   void start_check(RequestId id, Write& write);
   bool send_check(RequestId id, Write& write, RegionIndex region);
@@ -77,7 +106,9 @@ class WriteCoordinator {
   void handle_receipt(RequestId id, Write& write, const WriteReplyMessage& reply);
   void handle_refusal(RequestId id, Write& write, const WriteReplyMessage& reply);
   void handle_timer(RequestId id, Write& write);
-  void wait_for_replies(RequestId id, Write& write);
+  // `send_time` is that of the latest attempt, by default the present.
+  void wait_for_replies(RequestId id, Write& write, std::optional<MonotonicTime> send_time = {});
+  void record_write_latency(Duration latency);
   void acknowledge_durable_write(RequestId id, Write& write);
   // Revokes the home replica's grants and leases once that is due. Returns when to call again.
   MonotonicTime shorten_lease_wait(RequestId id, Write& write, MonotonicTime end_time);
@@ -90,6 +121,10 @@ class WriteCoordinator {
   HostContext& context_;
   CoordinatedShards& shards_;
   RequestTable<Write> writes_;
+  std::deque<LocalWrite> local_writes_;  // By ascending id. The first one is open.
+  LocalWriteIndex first_local_index_ = 1;
+  DeferredBatch<LocalWriteIndex> unsent_local_writes_{context_.scheduler};
+  Timer local_write_timer_{context_.scheduler, [this] { convert_slow_local_writes(); }};
   const RequestId boot_id_ = context_.allocate_request_id();  // Precedes the ids of this process's writes.
   absl::flat_hash_map<ShardId, FinishedHedges> finished_hedges_;
   RecentLatency receipt_latency_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 #include <utility>
 
 #include "base/check.h"
@@ -16,6 +17,9 @@ constexpr size_t kMaxBatchBytes = size_t{512} << 10;
 constexpr size_t kSpareBytes = 128;
 constexpr size_t kPrefetchDistanceBytes = 512;
 constexpr size_t kMaxSpareBatchCount = 2;
+// The cache misses of this many completions overlap.
+constexpr size_t kCompletionGroupSize = 8;
+constexpr size_t kTypicalRecordBytes = 256;
 
 size_t get_field_size(uint64_t number) { return (std::bit_width(number | 1) + 6) / 7; }
 size_t get_field_size(std::string_view bytes) { return get_field_size(bytes.size()) + bytes.size(); }
@@ -93,7 +97,7 @@ void LogWriter::submit_batch() {
   open_batch_.data.reserve(std::min(batch.data.size(), kMaxBatchBytes) + kSpareBytes);
   open_batch_.completions.reserve(batch.completions.size());
   open_batch_.index.reserve(batch.index.size());
-  log_.append_batch(std::move(batch.data), std::move(batch.index), batch.max_delay,
+  log_.append_batch(std::move(batch.data), batch.index, batch.max_delay,
                     [this](LogPosition position, std::string data) { complete_batch(position, std::move(data)); });
 }
 
@@ -101,22 +105,29 @@ void LogWriter::complete_batch(LogPosition position, std::string data) {
   disk_evidence_.record_position(position + 1);
   Batch& batch = submitted_batches_.front();
   ByteReader reader(data);
-  ShardRecord next;
-  decode_value(reader, next);
-  for (Completion& completion : batch.completions) {
-    const std::string_view body = next.body;
-    if (&completion != &batch.completions.back()) {
-      decode_value(reader, next);
-      prefetch_bytes(reader.get_remaining().data(), 4 * kCacheLineBytes);
-      if (is_entry_record(next.type)) prefetch_entry(next.shard_id, static_cast<RegionIndex>(next.body.front()));
+  std::array<ShardRecord, kCompletionGroupSize> records;
+  for (size_t first_index = 0; first_index < batch.completions.size(); first_index += records.size()) {
+    const std::span group(records.data(), std::min(records.size(), batch.completions.size() - first_index));
+    for (ShardRecord& record : group) {
+      decode_value(reader, record);
+      if (is_entry_record(record.type))
+        prefetch_members(record.shard_id, static_cast<RegionIndex>(record.body.front()));
     }
-    completion(position, body);
+    for (const ShardRecord& record : group) {
+      if (is_entry_record(record.type)) prefetch_queues(record.shard_id, static_cast<RegionIndex>(record.body.front()));
+    }
+    for (size_t index = 0; index < group.size(); ++index) {
+      const std::string_view next_bytes = reader.get_remaining();
+      prefetch_bytes(next_bytes.data() + std::min(next_bytes.size(), index * kTypicalRecordBytes), kTypicalRecordBytes);
+      batch.completions[first_index + index](position, group[index].body);
+    }
   }
   std::vector<Task> final_tasks = std::move(batch.final_tasks);
   if (spare_batches_.size() < kMaxSpareBatchCount && data.capacity() <= 2 * kMaxBatchBytes) {
     data.clear();
+    batch.index.clear();
     batch.completions.clear();
-    spare_batches_.push_back({.data = std::move(data), .completions = std::move(batch.completions)});
+    spare_batches_.push_back({std::move(data), std::move(batch.index), std::move(batch.completions)});
   }
   submitted_batches_.pop_front();
   for (Task& task : final_tasks) task();

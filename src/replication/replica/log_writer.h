@@ -118,8 +118,9 @@ class LogWriter {
   // Fills `disk` with the latest mark of that disk, or leaves it empty.
   void store_mark(uint64_t disk_id, proto::DiskMark& disk) const;
 
-  // Called with the shard and the stream of an entry, shortly before its completion.
-  Callback<ShardId, RegionIndex> prefetch_entry = [](ShardId, RegionIndex) {};
+  // Called in this order with the shard and the stream of an entry, shortly before its completion.
+  Callback<ShardId, RegionIndex> prefetch_members = [](ShardId, RegionIndex) {};
+  Callback<ShardId, RegionIndex> prefetch_queues = [](ShardId, RegionIndex) {};
 
  private:
   struct Batch {

@@ -14,13 +14,14 @@ constexpr size_t kMaxShardPendingBytes = size_t{24} << 20;
 
 }  // namespace
 
-void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part) {
+void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, const WriteArrival& arrival) {
+  const auto& [now_micros, is_batch_part, local_index] = arrival;
   PendingEntry pending{.requester = {sender_id, request.request_id, request.coordinator_region},
+                       .local_index = local_index,
                        .attempt = request.attempt,
                        .reply_mode = request.reply_mode,
                        .is_unversioned = request.version_micros == 0,
                        .is_awaited = is_batch_part || request.reply_mode == ReplyMode::kReceipt};
-  const std::optional<ClockMicros> now_micros = context_.read_clock();
   if (const std::optional<WriteState> refusal = find_refusal(now_micros, request.mutation))
     return send_reply(pending, *refusal, 0);
   if (!is_well_formed_mutation(request.mutation) ||
@@ -69,7 +70,7 @@ bool Origin::has_pending_room(std::string_view mutation) const {
                                                  context_.scheduler.get_time());
 }
 
-void Origin::append_entry(PendingEntry pending, ClockMicros now_micros) {
+void Origin::append_entry(PendingEntry&& pending, ClockMicros now_micros) {
   pending.previous = std::max(get_committed(), pending_.empty() ? 0 : pending_.back().sequence);
   pending.sequence = pending.previous + 1;
   if (!std::exchange(has_appended_since_boot_, true)) {
@@ -89,7 +90,7 @@ void Origin::remove_pending_bytes(std::string_view mutation) {
   context_.pending_bytes -= mutation.size() + kPendingOverheadBytes;
 }
 
-void Origin::log_entry(PendingEntry pending) {
+void Origin::log_entry(PendingEntry&& pending) {
   add_pending_bytes(pending.mutation);
   pending.append_pending_bytes = context_.pending_bytes;
   pending.append_time = context_.coarse_clock.get_time();
@@ -162,6 +163,10 @@ void Origin::commit_entries() {
 }
 
 void Origin::answer_write(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros) {
+  if (pending.local_index != 0 && write_state == WriteState::kCommitted && !state_.streams.get_ballot_micros()) {
+    return context_.local_commits.add_item(
+        {pending.local_index, pending.requester.request_id, pending.sequence, clock_micros});
+  }
   if (!pending.is_unversioned) return send_reply(pending, write_state, clock_micros);
   // A drop fence must stay applied on both replicas. A successor may have inherited it as pending, and a restart would
   // make it pending again unless its commit is logged.
@@ -184,6 +189,11 @@ void Origin::send_reply(const PendingEntry& pending, WriteState write_state, Clo
                     .attempt = pending.attempt,
                     .sequence = pending.sequence,
                     .clock_micros = clock_micros});
+}
+
+void Origin::prefetch_pending(EntryStep step) const {
+  if (step == EntryStep::kArrival) return prefetch_bytes(std::to_address(pending_.end()), sizeof(PendingEntry));
+  if (!pending_.empty()) prefetch_objects(pending_.back());
 }
 
 Entry Origin::make_entry(const PendingEntry& pending) const {

@@ -5,10 +5,17 @@
 #include <vector>
 
 #include "base/vector_queue.h"
+#include "replication/replica/entry_step.h"
 #include "replication/replica/pending_entry.h"
 #include "replication/replica/replica_state.h"
 
 namespace tidemark::replication {
+
+struct WriteArrival {
+  std::optional<ClockMicros> now_micros;
+  bool is_batch_part = false;
+  LocalWriteIndex local_index = 0;  // Zero for a message.
+};
 
 // A replica's own stream. It logs each accepted write and sends it to both peers, and applies and answers it once any
 // two of the three have synced it. Until then the entry is pending and invisible. For a few kinds
@@ -20,10 +27,16 @@ class Origin {
  public:
   explicit Origin(ReplicaState& state) : state_(state), context_(state.context) {}
 
-  void handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part);
+  void handle_write(NodeId sender_id, const WriteRequestMessage& request, const WriteArrival& arrival);
   void check_late_write(NodeId sender_id, const LateWriteCheckMessage& check, bool is_retry);
   void watch_for_successor(NodeId sender_id, const LateWriteCheckMessage& check);
   void handle_acknowledgement(const AcknowledgementMessage& acknowledgement);
+
+  // For HostContext::due_confirmations.
+  void send_confirmation();
+
+  // See Replica::prefetch_queues.
+  void prefetch_pending(EntryStep step) const;
 
   // See LocalReplica::find_stream_position.
   [[nodiscard]] std::optional<Sequence> find_position(std::span<const PartitionHash> partitions) const;
@@ -79,10 +92,10 @@ class Origin {
   // Includes the timestamp that the peers have closed on behalf of this origin.
   [[nodiscard]] ClockMicros get_enforced_closed_micros() const;
   void update_closable_time(ClockMicros now_micros);
-  void append_entry(PendingEntry pending, ClockMicros now_micros);
+  void append_entry(PendingEntry&& pending, ClockMicros now_micros);
   void add_pending_bytes(std::string_view mutation);
   void remove_pending_bytes(std::string_view mutation);
-  void log_entry(PendingEntry pending);
+  void log_entry(PendingEntry&& pending);
   [[nodiscard]] bool can_send_early(const PendingEntry& pending) const;
   [[nodiscard]] bool is_synced(const PendingEntry& pending) const { return pending.synced_regions[context_.region]; }
   void measure_peers();

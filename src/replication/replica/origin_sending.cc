@@ -61,15 +61,17 @@ void Origin::defer_confirmation() {
   if (std::min(get_confirmed(), sent_early_through_) <= announced_through_ ||
       std::exchange(is_confirmation_deferred_, true))
     return;
-  context_.scheduler.defer_task(state_.lifetime.guard_callback([this] {
-    is_confirmation_deferred_ = false;
-    const bool is_prompt = std::exchange(announced_through_, get_confirmed()) < prompt_through_;
-    for (const RegionIndex region : get_other_regions(context_.region)) {
-      context_.queue_message(state_.peers.get_holder(region).node_id, state_.shard_id, MessageType::kConfirmation,
-                             ConfirmationMessage{context_.region, announced_through_},
-                             is_prompt ? Duration{} : get_confirmation_delay(round_trips_[region]));
-    }
-  }));
+  context_.due_confirmations.add_item(state_.shard_id);
+}
+
+void Origin::send_confirmation() {
+  if (!std::exchange(is_confirmation_deferred_, false)) return;
+  const bool is_prompt = std::exchange(announced_through_, get_confirmed()) < prompt_through_;
+  for (const RegionIndex region : get_other_regions(context_.region)) {
+    context_.queue_message(state_.peers.get_holder(region).node_id, state_.shard_id, MessageType::kConfirmation,
+                           ConfirmationMessage{context_.region, announced_through_},
+                           is_prompt ? Duration{} : get_confirmation_delay(round_trips_[region]));
+  }
 }
 
 void Origin::handle_acknowledgement(const AcknowledgementMessage& acknowledgement) {

@@ -3,6 +3,7 @@
 #include <bitset>
 #include <string>
 
+#include "replication/local_commit.h"
 #include "replication/messages.h"
 
 namespace tidemark::replication {
@@ -17,6 +18,7 @@ struct PendingEntry {
   ClockMicros closed_micros = 0;
   std::string mutation;
   Requester requester;
+  LocalWriteIndex local_index = 0;  // Zero if the write arrived in a message.
   uint8_t attempt = 0;
   ReplyMode reply_mode{};
   bool is_unversioned = false;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "model/mutation_extensions.h"
 #include "replication/messages.h"
 #include "replication/partition_hash.h"
@@ -56,6 +57,8 @@ class RecentEntries {
       --sequence;
     return sequence;
   }
+
+  void prefetch_end() const { prefetch_bytes(summaries_.data() + summaries_.size(), 1); }
 
   [[nodiscard]] Sequence get_end() const { return start_ + summaries_.size(); }
 

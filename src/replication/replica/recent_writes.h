@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "base/prefetch.h"
 #include "replication/messages.h"
 
 namespace tidemark::replication {
@@ -26,6 +27,9 @@ class RecentWrites {
   void add_entry(const Entry& entry, const std::optional<MutationHeader>& header, PartitionHash partition);
   [[nodiscard]] bool has_added_entry(const Entry& entry) const {
     return added_sequences_[entry.stream].contains_successor(entry.sequence - 1);
+  }
+  void prefetch_end() const {
+    if (!writes_.empty()) prefetch_bytes(&writes_.back() + 1, sizeof(Write));
   }
   // The replica may hold versions up to `max_micros` that add_entry has not seen.
   void add_untracked_versions(ClockMicros max_micros) { untracked_micros_ = std::max(untracked_micros_, max_micros); }

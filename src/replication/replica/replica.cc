@@ -15,7 +15,7 @@ constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(100);
 
 Replica::Replica(HostContext& context, ShardId shard_id, const ShardAssignment& assignment,
                  std::function<void()> request_transfers, Callback<std::string> on_removed)
-    : state_(context, shard_id, assignment, [this] { handle_stream_progress(); }),
+    : state_(context, shard_id, assignment),
       context_(context),
       request_transfers_(std::move(request_transfers)),
       on_removed_(std::move(on_removed)) {
@@ -136,8 +136,7 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
     case MessageType::kWriteRequest:
     case MessageType::kBatchPartRequest:
       return decode_and_handle<WriteRequestMessage>(body, [&](auto& write) {
-        peer_tracker_.renew_floor_lease(write);
-        origin_.handle_write(sender_id, write, type == MessageType::kBatchPartRequest);
+        handle_write(sender_id, write, {context_.read_clock(), type == MessageType::kBatchPartRequest});
       });
     case MessageType::kLateWriteCheck:
     case MessageType::kRetryCheck:
@@ -154,13 +153,14 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
       return decode_and_handle<EarlyAppendMessage>(body, [&](const EarlyAppendMessage& early) {
         const RegionIndex region = early.append.header.region;
         if (region >= kReplicaCount) return;
-        prefetch_follower(region);
+        prefetch_members(region, context_.region);
+        prefetch_queues(region, EntryStep::kArrival);
         followers_[region].handle_early_append(early);
       });
     case MessageType::kConfirmation:
       return decode_and_handle<ConfirmationMessage>(body, [&](const ConfirmationMessage& confirmation) {
         if (confirmation.stream >= kReplicaCount) return;
-        prefetch_follower(confirmation.stream);
+        prefetch_members(confirmation.stream, context_.region);
         followers_[confirmation.stream].handle_confirmation(confirmation.through);
       });
     case MessageType::kOffer:
@@ -191,20 +191,31 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
   }
 }
 
-void Replica::prefetch_origin(RegionIndex own_region) const {
-  prefetch_objects(origin_, state_.shard_id, state_.lifetime, state_.seals[own_region].term);
-  state_.streams.prefetch_stream(own_region);
-  for (const RegionIndex region : get_other_regions(own_region)) state_.peers.prefetch_peer(region);
+void Replica::handle_write(NodeId sender_id, const WriteRequestMessage& write, const WriteArrival& arrival) {
+  peer_tracker_.renew_floor_lease(write);
+  origin_.handle_write(sender_id, write, arrival);
 }
 
-void Replica::prefetch_follower(RegionIndex stream) const {
-  prefetch_objects(followers_[stream], state_.shard_id, state_.lifetime, state_.seals[stream].term);
+void Replica::prefetch_members(RegionIndex stream, RegionIndex own_region) const {
+  prefetch_objects(state_.shard_id, state_.lifecycle, state_.seals[stream].term);
   state_.streams.prefetch_stream(stream);
-  state_.peers.prefetch_peer(stream);
+  if (stream == own_region) {
+    prefetch_objects(origin_);
+    for (const RegionIndex region : get_other_regions(own_region)) state_.peers.prefetch_peer(region);
+  } else {
+    prefetch_objects(followers_[stream]);
+    state_.peers.prefetch_peer(stream);
+  }
+}
+
+void Replica::prefetch_queues(RegionIndex stream, EntryStep step) const {
+  if (stream == state_.context.region) origin_.prefetch_pending(step);
+  state_.streams.prefetch_queues(stream, step);
 }
 
 // Runs after most writes. The phase of an active replica changes only with a status or its assignment.
 void Replica::handle_stream_progress() {
+  if (!state_.streams.take_progress_flag()) return;
   if (!state_.lifecycle.is_active() || state_.streams.is_own_tail_open() || state_.streams.update_lag() ||
       sealer_.is_waiting()) {
     return handle_progress();

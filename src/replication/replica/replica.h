@@ -35,14 +35,19 @@ class Replica {
 
   void handle_local_read(const ReadRequestMessage& read) { read_server_.handle_read(state_.context.node_id, read); }
   void handle_message(NodeId sender_id, MessageType type, std::string_view body);
+  void handle_write(NodeId sender_id, const WriteRequestMessage& write, const WriteArrival& arrival);
+
+  // For the deferred work of HostContext.
   void send_acknowledgement(RegionIndex stream, ClockMicros clock_micros) {
     followers_[stream].send_acknowledgement(clock_micros);
   }
+  void send_confirmation() { origin_.send_confirmation(); }
+  void handle_stream_progress();
 
-  // Prefetch what an entry of the own stream, or of a peer's, uses. A loop owns too many replicas for its cache, and
-  // rarely handles two messages for one in a row. Neither reads the replica.
-  void prefetch_origin(RegionIndex own_region) const;
-  void prefetch_follower(RegionIndex stream) const;
+  // Prefetch what a step of an entry of `stream` uses. A loop owns too many replicas for its cache, and rarely handles
+  // two messages for one in a row. The first reads no member, and the second only those that the first prefetches.
+  void prefetch_members(RegionIndex stream, RegionIndex own_region) const;
+  void prefetch_queues(RegionIndex stream, EntryStep step) const;
 
   // Called once per status interval.
   void handle_tick();
@@ -66,7 +71,6 @@ class Replica {
   void log_barrier(ClockMicros version_micros, Task on_done);
 
  private:
-  void handle_stream_progress();
   void handle_progress();
   void start_removal(std::string_view reason);
   void delete_data();

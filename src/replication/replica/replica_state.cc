@@ -2,12 +2,12 @@
 
 namespace tidemark::replication {
 
-ReplicaState::ReplicaState(HostContext& context, ShardId shard_id, const ShardAssignment& assignment, Task on_progress)
+ReplicaState::ReplicaState(HostContext& context, ShardId shard_id, const ShardAssignment& assignment)
     : context(context),
       shard_id(shard_id),
       assignment(assignment),
       lifecycle(shard_id),
-      streams(context, shard_id, std::move(on_progress)),
+      streams(context, shard_id),
       peers(shard_id, context.region) {}
 
 void ReplicaState::load_state(const proto::ShardState& state) {

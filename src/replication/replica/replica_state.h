@@ -20,8 +20,7 @@ class IntegrityCheck;
 // The state of one replica. Each member guards its own invariants; this class has what spans several of them.
 class ReplicaState {
  public:
-  // See StreamSet for `on_progress`.
-  ReplicaState(HostContext& context, ShardId shard_id, const ShardAssignment& assignment, Task on_progress);
+  ReplicaState(HostContext& context, ShardId shard_id, const ShardAssignment& assignment);
 
   // Recovery: raises every durable field to its value in `state`.
   void load_state(const proto::ShardState& state);

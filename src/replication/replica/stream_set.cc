@@ -11,12 +11,16 @@ namespace {
 // An entry that is further ahead is applied at once, so that it delays the reads of its own partition only.
 constexpr ClockMicros kMaxHoldMicros = 200'000;
 
-// Returns zero for a mutation that no client reads.
-ClockMicros get_row_version_micros(const std::optional<MutationHeader>& header) {
-  return header && !is_system_store(header->store_name) ? header->version.clock_micros : 0;
-}
-
 }  // namespace
+
+void StreamSet::prefetch_queues(RegionIndex stream, EntryStep step) const {
+  if (step == EntryStep::kArrival) {
+    recent_writes_.prefetch_end();
+    recent_entries_[stream].prefetch_end();
+  } else if (stream != environment_.region) {
+    unconfirmed_entries_[stream].prefetch_end();
+  }
+}
 
 void StreamSet::index_entry(const Entry& entry, LogPosition position) {
   archives_[entry.stream].get_log_index().add_entry(entry.get_previous(), entry.sequence, position,
@@ -63,7 +67,8 @@ void StreamSet::record_version(const Entry& entry, const std::optional<MutationH
   const ClockMicros version_micros = get_row_version_micros(header);
   if (version_micros == 0) return;
   latest_versions_.add_version(header->store_name.table_id, version_micros);
-  if (!has_clock_passed(version_micros))
+  if (version_micros > clock_micros_) clock_micros_ = environment_.coarse_clock.read_clock().value_or(clock_micros_);
+  if (version_micros > clock_micros_)
     future_versions_.add_version(hash_written_partition(*header), version_micros, clock_micros_);
 }
 
@@ -121,16 +126,25 @@ ApplyResult StreamSet::apply_live_entry(const Entry& entry) {
   return apply_entry(entry);
 }
 
-ApplyResult StreamSet::hold_entry(const Entry& entry, OwnedEntry* owner) {
-  const ClockMicros version_micros = get_row_version_micros(read_mutation_header(entry.mutation));
-  if (version_micros == 0 && !entry.mutation.empty()) return apply_live_entry(entry);
-  HeldEntries& held = held_entries_[entry.stream];
-  if (!apply_due_entries(held) && get_hold_duration(version_micros) == Duration{}) return apply_entry(entry);
+ApplyResult StreamSet::hold_entry(const Entry& entry) {
+  if (!must_hold_entry(entry, get_row_version_micros(read_mutation_header(entry.mutation)))) return apply_entry(entry);
   const ApplyResult result = check_fence(entry);
-  held.add_entry(owner != nullptr ? std::move(*owner) : OwnedEntry(entry), version_micros);
+  add_held_entry(OwnedEntry(entry));
+  return result;
+}
+
+bool StreamSet::must_hold_entry(const Entry& entry, ClockMicros version_micros) {
+  if (version_micros == 0 && !entry.mutation.empty()) {
+    apply_held_entries(entry.stream);
+    return false;
+  }
+  return apply_due_entries(held_entries_[entry.stream]) || get_hold_duration(version_micros) > Duration{};
+}
+
+void StreamSet::add_held_entry(OwnedEntry&& entry) {
+  held_entries_[entry.get_entry().stream].add_entry(std::move(entry));
   may_have_unapplied_entries_ = true;
   report_progress();
-  return result;
 }
 
 std::optional<Duration> StreamSet::apply_due_entries() {
@@ -150,7 +164,7 @@ std::optional<Duration> StreamSet::apply_due_entries() {
 
 std::optional<Duration> StreamSet::apply_due_entries(HeldEntries& held_entries) {
   for (; !held_entries.is_empty(); held_entries.remove_first()) {
-    const Duration delay = get_hold_duration(held_entries.get_first().version_micros);
+    const Duration delay = get_hold_duration(held_entries.get_first().get_version_micros());
     if (delay > Duration{}) return delay;
     held_entries.prefetch_mutations();
     apply_entry(held_entries.get_first().get_entry());
@@ -181,11 +195,7 @@ void StreamSet::record_jump(RegionIndex stream, SequenceRange range) {
 
 void StreamSet::report_progress() {
   has_changed_ = true;
-  if (std::exchange(is_progress_deferred_, true)) return;
-  environment_.scheduler.defer_task(lifetime_.guard_callback([this] {
-    is_progress_deferred_ = false;
-    on_progress_();
-  }));
+  if (!std::exchange(is_progress_deferred_, true)) environment_.stream_progress.add_item(shard_id_);
 }
 
 void StreamSet::merge_state(const proto::ShardState& state) {

@@ -4,11 +4,11 @@
 #include <optional>
 #include <span>
 
-#include "base/lifetime.h"
 #include "base/prefetch.h"
 #include "replication/control.pb.h"
-#include "replication/environment.h"
+#include "replication/host_context.h"
 #include "replication/repair/entry_archive.h"
+#include "replication/replica/entry_step.h"
 #include "replication/replica/future_versions.h"
 #include "replication/replica/hedged_entries.h"
 #include "replication/replica/held_entries.h"
@@ -24,9 +24,10 @@ namespace tidemark::replication {
 // What a replica holds of its shard's three streams, and the only path from entries into the store.
 class StreamSet {
  public:
-  // `on_progress` runs once at the end of each loop iteration in which the applied vector may have grown.
-  StreamSet(Environment& environment, ShardId shard_id, Task on_progress)
-      : environment_(environment), shard_id_(shard_id), on_progress_(std::move(on_progress)) {}
+  StreamSet(HostContext& environment, ShardId shard_id) : environment_(environment), shard_id_(shard_id) {}
+
+  // Whether the applied vector may have grown since the last call. The shard is then in HostContext::stream_progress.
+  [[nodiscard]] bool take_progress_flag() { return std::exchange(is_progress_deferred_, false); }
 
   // Prefetches what the steps of an entry of `stream` use.
   void prefetch_stream(RegionIndex stream) const {
@@ -34,6 +35,8 @@ class StreamSet {
     prefetch_objects(streams_[stream], held_entries_[stream], unconfirmed_entries_[stream], recent_entries_[stream]);
     prefetch_bytes(&archives_[stream], kCacheLineBytes + 1);
   }
+  // See Replica::prefetch_queues.
+  void prefetch_queues(RegionIndex stream, EntryStep step) const;
 
   // Records where the log holds `entry`.
   void index_entry(const Entry& entry, LogPosition position);
@@ -44,8 +47,7 @@ class StreamSet {
   ApplyResult apply_live_entry(const Entry& entry);
   // As apply_entry, but holds the entry back while its version is slightly ahead of the clock, as it is on arrival from
   // another region. Reads of its partition would otherwise have to wait. Only apply_due_entries ends that.
-  // `owner`, if not null, has the entry's mutation and may be moved from.
-  ApplyResult hold_entry(const Entry& entry, OwnedEntry* owner = nullptr);
+  ApplyResult hold_entry(const Entry& entry);
   // Returns the time until the next held entry is due, if there is one.
   std::optional<Duration> apply_due_entries();
   // The entry `sequence` of this replica's own stream is durable, and may be pending.
@@ -204,6 +206,9 @@ class StreamSet {
   [[nodiscard]] Sequence skip_unrelated_own_entries(Sequence end, std::span<const PartitionHash> partitions) const;
 
  private:
+  // Whether an entry with that OwnedEntry::get_version_micros must be held. Otherwise none of its stream remains held.
+  [[nodiscard]] bool must_hold_entry(const Entry& entry, ClockMicros version_micros);
+  void add_held_entry(OwnedEntry&& entry);
   void record_jump(RegionIndex stream, SequenceRange range);
   [[nodiscard]] ApplyResult check_fence(const Entry& entry) const;
   [[nodiscard]] bool has_clock_passed(ClockMicros version_micros);
@@ -216,7 +221,7 @@ class StreamSet {
   void report_progress();
 
   // What most entries use comes first; see prefetch_stream.
-  Environment& environment_;
+  HostContext& environment_;
   const ShardId shard_id_;
   bool may_have_unapplied_entries_ = false;  // Saves each read a look at six queues.
   bool is_fetching_own_entries_ = false;
@@ -226,7 +231,6 @@ class StreamSet {
   bool needs_closed_timestamp_ = true;
   bool has_changed_ = false;
   bool is_progress_deferred_ = false;
-  Lifetime lifetime_;
   ClockMicros clock_micros_ = 0;  // The latest reading, which saves another for any version up to it.
   ClockMicros ballot_micros_ = 0;
   ClockMicros barrier_micros_ = 0;
@@ -254,7 +258,6 @@ class StreamSet {
   ClockMicros search_limit_micros_ = 0;
   Vector past_commits_{};
   HedgedEntries hedged_entries_;
-  Task on_progress_;
 };
 
 }  // namespace tidemark::replication

@@ -7,14 +7,16 @@ ApplyResult StreamSet::add_unconfirmed_entry(const Entry& entry) {
   UnconfirmedEntries& unconfirmed = unconfirmed_entries_[entry.stream];
   if (streams_[entry.stream].get_applied().contains(entry.sequence)) return check_fence(entry);
   if (unconfirmed.is_confirmed(entry.sequence) || is_known_committed(entry)) return hold_entry(entry);
-  unconfirmed.add_entry(entry, environment_.scheduler.get_time());
+  unconfirmed.add_entry(entry, environment_.coarse_clock.get_time());
   may_have_unapplied_entries_ = true;
   return check_fence(entry);
 }
 
 void StreamSet::confirm_entries(RegionIndex stream, Sequence sequence) {
-  unconfirmed_entries_[stream].confirm_entries(sequence,
-                                               [this](OwnedEntry& entry) { hold_entry(entry.get_entry(), &entry); });
+  unconfirmed_entries_[stream].confirm_entries(sequence, [this](OwnedEntry& entry) {
+    if (must_hold_entry(entry.get_entry(), entry.get_version_micros())) return add_held_entry(std::move(entry));
+    apply_entry(entry.get_entry());
+  });
 }
 
 void StreamSet::confirm_entries(const Vector& vector) {
@@ -70,7 +72,8 @@ void StreamSet::void_own_entries(SequenceRange range, Sequence last_pending) {
 bool StreamSet::is_own_tail_open() const {
   const RegionIndex region = environment_.region;
   return tail_fences_[region] > closed_tail_fence_ &&
-         (is_fetching_own_entries_ || get_confirmed()[region] <= tail_fences_[region]);
+         (is_fetching_own_entries_ ||
+          (own_logged_sequence_ <= tail_fences_[region] && get_confirmed()[region] <= tail_fences_[region]));
 }
 
 void StreamSet::fetch_own_entries(Sequence sequence) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/vector_queue.h"
 #include "replication/replica/owned_entry.h"
 
@@ -44,6 +45,8 @@ class UnconfirmedEntries {
     elements_.erase(first, last);
   }
 
+  void prefetch_end() const { prefetch_bytes(std::to_address(elements_.end()), sizeof(Element)); }
+
   void remove_first() { elements_.pop_front(); }
   void remove_after(Sequence sequence) { elements_.erase(find_first_from(sequence + 1), elements_.end()); }
 
@@ -57,6 +60,7 @@ class UnconfirmedEntries {
 
  private:
   VectorQueue<Element>::Iterator find_first_from(Sequence sequence) {
+    if (elements_.empty() || elements_.front().get_sequence() >= sequence) return elements_.begin();
     return std::ranges::lower_bound(elements_, sequence, {}, &Element::get_sequence);
   }
 
