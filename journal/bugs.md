@@ -627,3 +627,4 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1441](bugs/K1441-handshakes-delay-clock.md) | Incoming TLS handshakes delay the clock | fixed | `tests/unit/net/peer_network_test.cc` |
 | [K1410](bugs/K1410-stop-of-one-round-trip-behind-slow-write.md) | A stop of the hardware clock for about one round trip can misorder a slow write | open | `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites` |
 | [K1470](bugs/K1470-python-discards-granted-table.md) | After a `GRANT`, the Python driver discards a table of the keyspace | fixed | `tests/regression/cql/test_schema_listings.py::test_driver_learns_of_objects_that_precede_the_grant` |
+| [K1480](bugs/K1480-repeated-condition-follows-its-successor.md) | A refuted conditional write is evaluated again after a later one of its connection | fixed | `PendingWritesTest.FencedWriteIsNotReturnedIfItsRefutationMayPrecedeASuccessor` |

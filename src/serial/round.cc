@@ -588,8 +588,8 @@ class Round : public std::enable_shared_from_this<Round> {
       if (!result) continue;
       if (is_chosen) {
         pending.result = std::move(result);
-      } else if (result->code() == OperationResult::NOT_APPLIED && result->rows().size() < kMinRefusedRowBytes) {
-        pending.refutation = std::move(result);
+      } else if (result->code() == OperationResult::NOT_APPLIED) {
+        pending.refutation = result->rows().size() < kMinRefusedRowBytes ? *std::move(result) : OperationResult();
       }
     }
   }

@@ -104,6 +104,10 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
     }
   }
 
+  // A successor may have been decided on the strength of a verdict, so an operation that may have one is then not
+  // evaluated again.
+  [[nodiscard]] bool has_successor() const { return pending_position_ && (*pending_position_)->second.has_successor; }
+
   void remove_pending_write() {
     if (pending_position_) client_.pending_writes->erase(*pending_position_);
     pending_position_.reset();
@@ -132,9 +136,8 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
       case OperationResult::ID_RETIRED:
         may_take_effect_ = false;
         if (refutation_ && refutation_->version() == result.version()) return handle_result(region, *refutation_);
-        // A successor may have been decided on the strength of that verdict.
-        if (pending_position_ && (*pending_position_)->second.has_successor)
-          return refuse_operation({Outcome::kOverloaded});
+        if (has_successor()) return refuse_operation({Outcome::kOverloaded});
+        refutation_.reset();
         request_.mutable_operation()->set_id(client_.scheduler.generate_random());
         return call_proposer(region);
       case OperationResult::OUT_OF_ORDER:
@@ -158,6 +161,7 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
 
   // The later writes list this one as a predecessor, so a proposer returns them too, and they notice the mark.
   void return_operation(SerialResult refusal) {
+    if (refutation_ && has_successor()) return refuse_operation({Outcome::kOverloaded});
     if (pending_position_ && !may_take_effect_) {
       for (auto later = std::next(*pending_position_);
            later != client_.pending_writes->end() && later->first.first == request_.instance_key(); ++later) {

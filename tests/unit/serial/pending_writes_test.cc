@@ -65,6 +65,20 @@ TEST_F(PendingWritesTest, SuccessorOfAFencedWriteIsReturnedInsteadOfSentAgain) {
   EXPECT_EQ(results.at(2).outcome, Outcome::kFenced);
 }
 
+// K1480: the second write may have been decided on the strength of the first one's verdict.
+TEST_F(PendingWritesTest, FencedWriteIsNotReturnedIfItsRefutationMayPrecedeASuccessor) {
+  start_write(1);
+  start_write(2);
+  OperationResult redirection = make_result(OperationResult::CONTENDED);
+  *redirection.mutable_refutation() = make_result(OperationResult::NOT_APPLIED, 7);
+  answer_call(0, redirection);
+  answer_call(1, redirection);
+  answer_call(2, make_result(OperationResult::FENCED));
+  answer_call(3, make_result(OperationResult::FENCED));
+  EXPECT_EQ(results.at(1).outcome, Outcome::kOverloaded);
+  EXPECT_EQ(results.at(2).outcome, Outcome::kFenced);
+}
+
 TEST_F(PendingWritesTest, RetiredWriteIsSentAgainOnlyWithoutASuccessor) {
   start_write(1);
   start_write(2);
