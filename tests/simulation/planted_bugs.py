@@ -423,6 +423,18 @@ PLANTED_BUGS = [
         "pending_.front().synced_regions.any()",
     ),
     PlantedBug(
+        "leaving a local write out of the read floor",
+        "src/replication/coordinator/local_writes.cc",
+        ".record_commit(context_.region, commit.sequence)",
+        ".record_commit(context_.region, 0)",
+    ),
+    PlantedBug(
+        "forgetting the open attempt of a slow local write",
+        "src/replication/coordinator/local_writes.cc",
+        "converted.open_attempts = 1;",
+        "",
+    ),
+    PlantedBug(
         "acknowledging before the home replica knows",
         "src/replication/coordinator/write_coordinator.cc",
         "(write.lease_wait.is_skipped() || write.request.version_micros == 0)",
