@@ -55,9 +55,9 @@ constexpr size_t kMaxSkippedLaneCount = 32;
 constexpr size_t kMaxRoundRefusalCount = 1024;
 // Loops write TenantAccount::last_request_time at most this often.
 constexpr Duration kActivityResolution = 100ms;
-// A node is busy if NodeLoad::blocked_time has grown by over a quarter of the interval.
+// A node is busy if NodeLoad::blocked_time grows faster than an OverloadPacer permits.
 constexpr Duration kLoadSampleInterval = 100ms;
-constexpr int kBusyShareDivisor = 4;
+constexpr int kBusyShareDivisor = 25;
 
 int64_t get_size_cost(size_t size_bytes) { return static_cast<int64_t>(size_bytes / kBytesPerCostUnit); }
 
