@@ -86,6 +86,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Keeping the memory limit, and goodput under overload](overload.md)
 - [An overload that ends with its cause](overload-recovery.md)
 - [What still amplified an overload](overload-amplifiers.md)
+- [Refusing retries before they cost anything](retry-throttle.md)
 - [Fair scheduling between tenants](fair-scheduling.md)
 - [Costly statements: a work limit on the loop, and a worker thread past it](costly-statements.md)
 - [Keeping every accepted memory limit](memory-limit.md)
