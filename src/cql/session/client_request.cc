@@ -161,7 +161,10 @@ void ClientRequest::prefetch_state() const {
   prefetch_order();
 }
 
-void ClientRequest::prefetch_order() const { RequestSequencer::prefetch_request(sequence_id_); }
+void ClientRequest::prefetch_order() const {
+  RequestSequencer::prefetch_request(sequence_id_);
+  stamp.prefetch_group();
+}
 
 void ClientRequest::prefetch_neighbors() const { RequestSequencer::prefetch_neighbors(sequence_id_); }
 

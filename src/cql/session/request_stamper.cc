@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/prefetch.h"
 #include "cql/error.h"
 #include "cql/query/outcome_error.h"
 
@@ -16,6 +17,7 @@ constexpr size_t kMinMixedWriteCount = 32;
 // The further partitions that a TimestampGroup distinguishes. The sets of mixed writes never end, and distinguish none.
 constexpr size_t kMaxTiedPartitionCount = 16384;
 constexpr size_t kMaxRetainedWriteCount = 16;
+constexpr size_t kMaxIdleGroupCapacity = 31;
 
 absl::Status make_timestamp_error(TimestampVerdict verdict, int64_t timestamp_micros, Duration age, bool is_write) {
   const std::string difference = fmt::format(
@@ -55,7 +57,7 @@ RequestStamp::RequestStamp(RequestStamper& stamper, std::optional<int64_t> times
 
 RequestStamp::~RequestStamp() {
   if (waiting_position_) stamper_.waiting_stamps_.erase(*waiting_position_);
-  if (timestamp_micros_) stamper_.release_group(group_);
+  if (timestamp_micros_) stamper_.release_group(*group_);
   --stamper_.stamp_count_;
 }
 
@@ -87,10 +89,9 @@ bool RequestStamp::try_order_write(const Version& version, std::span<const uint6
     add_write(stamper_.unstamped_writes_, kMinMixedWriteCount);
     return true;
   }
-  if (has_inversion(group_->second.writes) ||
-      (precedes_unstamped_request_ && has_inversion(stamper_.unstamped_writes_)))
+  if (has_inversion(group_->writes) || (precedes_unstamped_request_ && has_inversion(stamper_.unstamped_writes_)))
     return false;
-  add_write(group_->second.writes, kMinTiedWriteCount, kMaxTiedPartitionCount);
+  add_write(group_->writes, kMinTiedWriteCount, kMaxTiedPartitionCount);
   if (precedes_unstamped_request_) add_write(stamper_.preceding_writes_, kMinMixedWriteCount);
   has_ordered_write_ = true;
   return true;
@@ -98,9 +99,13 @@ bool RequestStamp::try_order_write(const Version& version, std::span<const uint6
 
 void RequestStamp::retain_write() {
   if (!std::exchange(has_ordered_write_, false)) return;
-  ++group_->second.reference_count;
-  group_->second.writes.shrink_writes(kMaxRetainedWriteCount);  // No permit covers a retained group.
+  ++group_->reference_count;
+  group_->writes.shrink_writes(kMaxRetainedWriteCount);  // No permit covers a retained group.
   stamper_.retained_groups_.emplace(start_.time, group_);
+}
+
+void RequestStamp::prefetch_group() const {
+  if (group_ != nullptr) prefetch_objects(*group_);
 }
 
 Duration RequestStamp::get_age() const {
@@ -123,20 +128,24 @@ void RequestStamper::add_request(RequestStamp& stamp) {
   date_request(stamp);
   if (const std::optional<int64_t>& timestamp_micros = stamp.timestamp_micros_) {
     min_age_ = std::min(min_age_, std::max(stamp.get_arrival_age(), Duration::zero()));
-    stamp.group_ = groups_.try_emplace(groups_.end(), *timestamp_micros);
-    ++stamp.group_->second.reference_count;
+    std::unique_ptr<TimestampGroup>& group = groups_[*timestamp_micros];
+    if (group == nullptr) group.reset(new TimestampGroup{*timestamp_micros});
+    stamp.group_ = group.get();
+    ++stamp.group_->reference_count;
   }
   stamp.request_index_ = ++request_count_;
   ++stamp_count_;
   // Any further write with such a timestamp is too old.
   while (!retained_groups_.empty() && stamp.start_.arrival_time - retained_groups_.begin()->first > clock::kMaxWriteAge)
-    release_group(retained_groups_.extract(retained_groups_.begin()).mapped());
+    release_group(*retained_groups_.extract(retained_groups_.begin()).mapped());
   if (is_next && assign_version(stamp)) return;
   stamp.waiting_position_ = waiting_stamps_.insert(waiting_stamps_.end(), &stamp);
 }
 
-void RequestStamper::release_group(TimestampGroups::iterator group) {
-  if (--group->second.reference_count == 0) groups_.erase(group);
+void RequestStamper::release_group(TimestampGroup& group) {
+  if (--group.reference_count != 0) return;
+  groups_.erase(int64_t{group.timestamp_micros});
+  if (groups_.empty() && groups_.capacity() > kMaxIdleGroupCapacity) groups_.rehash(0);
 }
 
 void RequestStamper::date_request(RequestStamp& stamp) {
@@ -173,8 +182,8 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   // The counter orders equal timestamps. A higher clock reading could overtake the client's next timestamp.
   const ClockMicros min_micros = timestamp_micros ? last_version_micros_ : max_version_micros_ + 1;
   stamp.start_.connection_id = connection_id_;
-  stamp.start_.follows_timely_tie = timestamp_micros && (*timestamp_micros == last_timely_timestamp_micros_ ||
-                                                         stamp.group_->second.has_timely_request);
+  stamp.start_.follows_timely_tie =
+      timestamp_micros && (*timestamp_micros == last_timely_timestamp_micros_ || stamp.group_->has_timely_request);
   stamp.start_.is_retry =
       !is_first_attempt && std::chrono::microseconds(last_timestamp_micros_ - *timestamp_micros) > clock::kMaxTimelyAge;
   stamp.version_ = database_.assign_version(stamp.start_, is_first_attempt ? min_micros : 0);
@@ -195,7 +204,7 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   stamp.precedes_unstamped_request_ = !stamp.start_.is_retry && version_micros <= max_unstamped_micros_;
   if (stamp.version_->is_certain()) {
     last_timely_timestamp_micros_ = *timestamp_micros;
-    stamp.group_->second.has_timely_request = true;
+    stamp.group_->has_timely_request = true;
   }
   if (is_first_attempt) {
     last_timestamp_micros_ = *timestamp_micros;

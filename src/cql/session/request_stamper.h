@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "clock/request_start.h"
@@ -18,11 +20,11 @@ class RequestStamper;
 // The requests of one connection that have the same timestamp. It exists while any of them is unanswered or may still
 // take effect. A request that arrives after that is late, so its conflict search orders it.
 struct TimestampGroup {
+  int64_t timestamp_micros = 0;
   size_t reference_count = 0;
   bool has_timely_request = false;
   OrderedWrites writes;
 };
-using TimestampGroups = std::map<int64_t, TimestampGroup>;
 
 // The position of one request in the order of writes. It is fixed on construction, which precedes parsing, queueing and
 // any read.
@@ -50,6 +52,8 @@ class RequestStamp {
   // Call if the request is answered while its write may still take effect.
   void retain_write();
 
+  void prefetch_group() const;
+
   [[nodiscard]] bool has_timestamp() const { return timestamp_micros_.has_value(); }
   // The time since the client stamped the request, plus the lag of its clock. Not negative.
   [[nodiscard]] Duration get_age() const;
@@ -67,7 +71,7 @@ class RequestStamp {
   clock::RequestStart start_;
   clock::TimestampVerdict verdict_ = clock::TimestampVerdict::kUndecided;  // Final once the stamp does not wait.
   uint64_t request_index_ = 0;
-  TimestampGroups::iterator group_;  // Requires a timestamp.
+  TimestampGroup* group_ = nullptr;  // Null without a timestamp.
   // It is a first attempt, and was stamped before the arrival of an earlier request that has no timestamp.
   bool precedes_unstamped_request_ = false;
   bool has_ordered_write_ = false;
@@ -107,7 +111,7 @@ class RequestStamper {
   // Both return false if a request must wait for the version clock.
   bool assign_version(RequestStamp& stamp);
   bool assign_waiting_versions();
-  void release_group(TimestampGroups::iterator group);
+  void release_group(TimestampGroup& group);
 
   coordination::Database& database_;
   const std::function<ClockMicros()> read_wall_clock_;
@@ -116,8 +120,8 @@ class RequestStamper {
   uint64_t request_count_ = 0;
   size_t stamp_count_ = 0;  // Of those that exist.
   // Versions follow the order of sending, except within one of these groups, or between the two sets of writes below.
-  TimestampGroups groups_;
-  std::multimap<MonotonicTime, TimestampGroups::iterator> retained_groups_;  // By the start of a retained write.
+  absl::flat_hash_map<int64_t, std::unique_ptr<TimestampGroup>> groups_;
+  std::multimap<MonotonicTime, TimestampGroup*> retained_groups_;  // By the start of a retained write.
   OrderedWrites unstamped_writes_;
   OrderedWrites preceding_writes_;  // Those with RequestStamp::precedes_unstamped_request_.
   ClockMicros max_unstamped_micros_ = 0;

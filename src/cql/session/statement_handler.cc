@@ -1,5 +1,6 @@
 #include "cql/session/statement_handler.h"
 
+#include "base/prefetch.h"
 #include "cql/error.h"
 #include "cql/protocol/request.h"
 #include "cql/query/outcome_error.h"
@@ -228,14 +229,14 @@ bool try_send_write(RequestPointer& request) {
   return client.loop.engine.try_send_write(*request, statement.dml, message.options, [&request](SentWrite sent) {
     request->sent_write = std::move(sent);
     request->retain_body();
-    WriteResponder& responder = request->client->loop.write_responder;
-    return Callback<replication::WriteResult>(
-        [request = std::move(request), &responder](replication::WriteResult result) mutable {
-          if (result.outcome == replication::Outcome::kSuccess) [[likely]] {
-            return responder.add_request(std::move(request));
-          }
-          start_coroutine(serve_failed_write(std::move(request), std::move(result)));
-        });
+    return Callback<replication::WriteResult>([request = std::move(request)](replication::WriteResult result) mutable {
+      if (result.outcome != replication::Outcome::kSuccess) [[unlikely]] {
+        return start_coroutine(serve_failed_write(std::move(request), std::move(result)));
+      }
+      prefetch_objects(*request);
+      WriteResponder& responder = request->client->loop.write_responder;
+      responder.add_request(std::move(request));
+    });
   });
 }
 

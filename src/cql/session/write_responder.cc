@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/prefetch.h"
 #include "cql/session/client_request.h"
 
 namespace tidemark::cql {
@@ -14,8 +13,6 @@ constexpr size_t kMaxBatchSize = 16;
 }  // namespace
 
 void WriteResponder::add_request(RequestPointer request) {
-  // The reference counts precede the request.
-  prefetch_bytes(reinterpret_cast<const char*>(request.get()) - 2 * sizeof(void*), sizeof(ClientRequest));
   requests_.push_back(std::move(request));
   if (requests_.size() == kMaxBatchSize) return send_results();
   if (std::exchange(has_deferred_task_, true)) return;
