@@ -69,6 +69,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [The cost of a write below CQL](write-cost.md)
 - [CPU per read](read-cost.md)
 - [A profile-guided build](profile-guided-build.md)
+- [The cost of a write above replication](front-end-cost.md)
 - [The object cache, and prefetching a request's state](object-cache.md)
 - [The checksum left the vector registers in use](vector-state.md)
 - [The runs behind release 0.6's figures](release-0.6-figures.md)
