@@ -6,7 +6,7 @@
 namespace tidemark::storage {
 namespace {
 
-void store_entry(char* entry, std::string_view record, RecordCoverage coverage) {
+void store_entry(char* entry, std::string_view record, const RecordCoverage& coverage) {
   *entry = static_cast<char>(record.size());
   std::memcpy(entry + 1, &coverage, sizeof(coverage));
   std::copy(record.begin(), record.end(), entry + AppendedRecords::kHeaderBytes);
@@ -14,7 +14,7 @@ void store_entry(char* entry, std::string_view record, RecordCoverage coverage) 
 
 }  // namespace
 
-bool AppendedRecords::try_replace_record(std::string_view record, RecordCoverage coverage) {
+bool AppendedRecords::try_replace_record(std::string_view record, const RecordCoverage& coverage) {
   if (coverage.attribute_mask == 0) return false;
   char* const end = data + size_bytes;
   for (char* entry = data; entry != end; entry += get_entry_size(entry)) {
@@ -49,7 +49,7 @@ void AppendedRecords::move_records(char* storage, size_t storage_bytes) {
   capacity_bytes = static_cast<uint16_t>(storage_bytes);
 }
 
-void AppendedRecords::add_record(std::string_view record, RecordCoverage coverage) {
+void AppendedRecords::add_record(std::string_view record, const RecordCoverage& coverage) {
   store_entry(data + size_bytes, record, coverage);
   size_bytes += kHeaderBytes + record.size();
   ++count;

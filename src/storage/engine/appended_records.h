@@ -24,14 +24,14 @@ struct AppendedRecords {
 
   // Returns true if the list now holds `record`, or a record that overwrites it. Otherwise `record` must be added
   // elsewhere or with add_record, because a record that it overwrites may have been removed.
-  [[nodiscard]] bool try_replace_record(std::string_view record, RecordCoverage coverage);
+  [[nodiscard]] bool try_replace_record(std::string_view record, const RecordCoverage& coverage);
 
   // The capacity to which the list must move before add_record, or zero if it has room.
   [[nodiscard]] size_t get_needed_capacity(size_t record_bytes) const;
   void move_records(char* storage, size_t storage_bytes);
 
   // Requires count < kMaxCount and record.size() <= kMaxRecordBytes.
-  void add_record(std::string_view record, RecordCoverage coverage);
+  void add_record(std::string_view record, const RecordCoverage& coverage);
 
   void clear_records() { size_bytes = count = 0; }
 

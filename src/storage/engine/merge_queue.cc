@@ -7,7 +7,7 @@
 namespace tidemark::storage {
 
 size_t MergeQueue::add_merge(WriteBuffer& buffer, std::string_view key, std::string_view record,
-                             RecordCoverage coverage) {
+                             const RecordCoverage& coverage) {
   const size_t hash = WriteBuffer::hash_key(key);
   // Merges commute, so this one may overtake those in the queue.
   if (key.size() + record.size() > kMaxMergeBytes) return buffer.merge_record(hash, key, record, coverage);

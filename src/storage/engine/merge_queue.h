@@ -15,7 +15,7 @@ class MergeQueue {
   // Queues the merge, or runs it. `buffer` must not be read or destroyed before the next run_merges. Both methods
   // return by how many bytes buffers have grown.
   [[nodiscard]] size_t add_merge(WriteBuffer& buffer, std::string_view key, std::string_view record,
-                                 RecordCoverage coverage);
+                                 const RecordCoverage& coverage);
   [[nodiscard]] size_t run_merges();
 
  private:

@@ -90,7 +90,7 @@ const WriteBuffer::Row* WriteBuffer::prefetch_row(size_t hash) const {
   return slot->row;
 }
 
-void WriteBuffer::prefetch_record(const Row& row, size_t record_bytes, RecordCoverage coverage) {
+void WriteBuffer::prefetch_record(const Row& row, size_t record_bytes, const RecordCoverage& coverage) {
   const AppendedRecords& appended = row.appended;
   const bool needs_merge = !is_appendable_record(row, record_bytes) ||
                            (appended.count == AppendedRecords::kMaxCount && coverage.attribute_mask == 0);
@@ -105,13 +105,15 @@ std::string_view WriteBuffer::merge_latest_records(const Row& row, std::string& 
   return storage;
 }
 
-size_t WriteBuffer::merge_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage) {
+size_t WriteBuffer::merge_record(size_t hash, std::string_view key, std::string_view record,
+                                 const RecordCoverage& coverage) {
   const size_t previous_bytes = get_size_bytes();
   insert_record(hash, key, record, coverage);
   return get_size_bytes() - previous_bytes;
 }
 
-void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage) {
+void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_view record,
+                                const RecordCoverage& coverage) {
   Row probe{.key = key};
   const auto [slot, is_new] = slots_.insert(Slot{hash, &probe});
   if (!is_new) {
@@ -125,7 +127,7 @@ void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_v
   entries_.emplace_back(*slot->row);
 }
 
-bool WriteBuffer::try_append_record(Row& row, std::string_view record, RecordCoverage coverage) {
+bool WriteBuffer::try_append_record(Row& row, std::string_view record, const RecordCoverage& coverage) {
   if (record.empty()) return true;
   if (!is_appendable_record(row, record.size())) return false;
   AppendedRecords& appended = row.appended;

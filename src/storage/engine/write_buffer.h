@@ -67,7 +67,7 @@ class WriteBuffer {
 
   // `hash` is hash_key(key), and `record` is well-formed. `coverage` is that of `record`, or the default, which only
   // costs time. Returns by how much get_size_bytes has grown.
-  size_t merge_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage);
+  size_t merge_record(size_t hash, std::string_view key, std::string_view record, const RecordCoverage& coverage);
   void merge_record(std::string_view key, std::string_view record) {
     insert_record(hash_key(key), key, record, summarize_record(record).coverage);
   }
@@ -76,7 +76,7 @@ class WriteBuffer {
   void prefetch_slot(size_t hash) const;
   // Returns a row whose key has `hash`, or null.
   [[nodiscard]] const Row* prefetch_row(size_t hash) const;
-  static void prefetch_record(const Row& row, size_t record_bytes, RecordCoverage coverage);
+  static void prefetch_record(const Row& row, size_t record_bytes, const RecordCoverage& coverage);
 
   // Returns row.operand with its appended records merged in. The result may point into `storage`.
   [[nodiscard]] static std::string_view merge_latest_records(const Row& row, std::string& storage);
@@ -114,8 +114,8 @@ class WriteBuffer {
     size_t operator()(const Slot& slot) const { return slot.hash; }
   };
 
-  void insert_record(size_t hash, std::string_view key, std::string_view record, RecordCoverage coverage);
-  [[nodiscard]] bool try_append_record(Row& row, std::string_view record, RecordCoverage coverage);
+  void insert_record(size_t hash, std::string_view key, std::string_view record, const RecordCoverage& coverage);
+  [[nodiscard]] bool try_append_record(Row& row, std::string_view record, const RecordCoverage& coverage);
   char* allocate_bytes(size_t size_bytes);
   void assign_record(Operand& operand, std::string_view record, size_t capacity_bytes);
   void merge_operand(Row& row, std::string_view record);

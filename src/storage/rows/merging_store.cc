@@ -45,7 +45,11 @@ ApplyResult MergingStore::apply_mutation(ShardId shard_id, std::string_view muta
 
 bool MergingStore::is_fenced(ShardId shard_id, std::string_view mutation) {
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
-  return header && is_request_fenced(shard_id, header->store_name, read_mutation_extensions(mutation).revision_guards);
+  if (!header) return false;
+  const MutationExtensions extensions = read_mutation_extensions(mutation);
+  // A copy of the view would be one load of two recent stores, which waits until all earlier stores have completed.
+  return is_request_fenced(shard_id, header->store_name,
+                           {extensions.revision_guards.data(), extensions.revision_guards.size()});
 }
 
 bool MergingStore::is_request_fenced(ShardId shard_id, const StoreName& store_name, std::string_view revision_guards) {
