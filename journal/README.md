@@ -72,6 +72,9 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [The cost of a write above replication](front-end-cost.md)
 - [The object cache, and prefetching a request's state](object-cache.md)
 - [The checksum left the vector registers in use](vector-state.md)
+- [Replacing updates in the write buffer](write-buffer-replacement.md)
+- [Flushes and the tail at high rates](flush-bursts.md)
+- [Pacing the event loops](loop-pacing.md)
 - [The runs behind release 0.6's figures](release-0.6-figures.md)
 - [CPU per request at high load](cpu-per-request.md)
 - [Requests per core, and data beyond memory](throughput.md)

@@ -21,7 +21,7 @@ constexpr uint64_t kReadSealsPerFlush = 1024;
 constexpr Duration kSharedFlushDelay = std::chrono::milliseconds(100);
 
 // A lazy flush seals the buffers over this fraction of max_flush_delay. Storing all at once would take a core from the
-// loops for tenths of a second. See journal/write-buffer-replacement.md.
+// loops for tenths of a second. See journal/flush-bursts.md.
 constexpr int kLazySweepDivisor = 16;
 
 // Appending to a WriteBatch fails only for a key or value above 4 GiB.
