@@ -603,7 +603,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1274](bugs/K1274-new-connection-counts-as-closed-one.md) | An attempt on a new connection undoes an acknowledged write with its timestamp | fixed | `tests/regression/write_order/test_connection_order.py::test_new_connection_does_not_count_as_a_closed_one` |
 | [K1275](bugs/K1275-refused-batches-retain-memory.md) | Timed-out writes of many partitions retain memory | fixed | `ConnectionOrderTest.RetainedWriteKeepsOnePositionForItsEvictedPartitions` |
 | [K1276](bugs/K1276-retry-loses-to-timed-out-delete.md) | The retry of a refused write loses to a timed-out `DELETE` with its timestamp | open | none yet |
-| [K1277](bugs/K1277-late-tied-writes-are-refused.md) | Late writes with equal timestamps are refused more often than necessary | open | none yet |
+| [K1277](bugs/K1277-late-tied-writes-are-refused.md) | Late writes with equal timestamps are refused more often than necessary | open | `tests/regression/write_order/test_write_order.py::test_late_delete_beats_insert_with_the_same_timestamp` |
 | [K1290](bugs/K1290-rebuild-waits-for-damaged-source.md) | A rebuild waits 15 s for its damaged source | fixed | `RebuildTurnsToIntactSource` in `tests/simulation/absent_replica_test.cc` |
 | [K1300](bugs/K1300-version-precedes-sending.md) | A write without a timestamp is dated before its sending | fixed | `tests/regression/write_order/test_uncertain_arrival.py` |
 | [K1301](bugs/K1301-first-unstamped-burst-is-refused.md) | An idle node refuses a connection's first pipelined write without a timestamp | fixed | None: the length of a sleep cannot be tested without timing. |
@@ -631,3 +631,6 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1450](bugs/K1450-expired-retry-is-searched.md) | A retry waits for its search past its deadline, and is then searched | fixed | `SearchQueueTest.RetriesExpireBehindTheFirstAttemptsOfTheirTable` |
 | [K1451](bugs/K1451-refused-retries-prolong-shedding.md) | Refused retries prolong the shedding of first attempts | fixed | `RetriesAfterOverloadTest.RefusedRetriesDoNotProlongTheShedding` |
 | [K1452](bugs/K1452-refused-retries-sustain-overload.md) | The refusals of retries sustain an overload | fixed | `RetryThrottleTest` |
+| [K1471](bugs/K1471-resend-after-unprepared-reorders-writes.md) | The resend after `Unprepared` reorders pipelined writes | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_resend_after_unprepared_keeps_call_order` |
+| [K1472](bugs/K1472-python-batch-loses-prepared-text.md) | A Python batch fails if its prepared statement was collected | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_python_batch_outlives_its_prepared_statements` |
+| [K1473](bugs/K1473-node-probes-paused-node-for-each-text.md) | Node.js probes a paused node for each new text of a batch | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_node_batch_of_new_texts_completes_beside_paused_node` |

@@ -48,7 +48,7 @@ pauses. The first page at `QUORUM` still reads all shards at once, because a sel
 
 | Driver | Chosen | Rejected |
 | --- | --- | --- |
-| Python | A further `prepare` on a thread every 200 ms. The winner keeps the others' results: the driver's weak map holds the last one, and a batch cannot be prepared again without it. | A short timeout: `default_timeout` cannot be set beside execution profiles. |
+| Python | A further `prepare` on a thread every 200 ms. The session retains the results ([K1472](bugs/K1472-python-batch-loses-prepared-text.md)). | A short timeout: `default_timeout` cannot be set beside execution profiles. |
 | Java | A derived profile with a timeout that doubles from 200 ms, so that a slow `PREPARE` still ends | Concurrent attempts: a late answer replaces the weakly held data for preparing again, and after a garbage collection `Unprepared` would fail the call. |
 | Node.js | The policy starts the plan of a `PREPARE` with the node that answered a speculated query. | A short `socketOptions.readTimeout` also limits logins, heartbeats and schema queries. A second call waits for the first call's `PREPARE`. |
 | gocql | Routing gets 200 ms, and the call then uses the round robin. | Repeating the routing until it succeeds took up to 404, 403 and 1,006 ms, because it draws the node at random each time. |

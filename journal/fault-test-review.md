@@ -280,7 +280,7 @@ Another model made these changes. Nobody has reviewed them.
 | 10 | Restored | As proposed | Both cases fail as expected |
 
 Three archiver tests force a base copy by disabling the history (K1326). A second reader, a model, checked the later changes to tests and found five weaker checks.
-Another model restored them, and those restorations have had no second reader.
+Another model restored them. A tester, also a model, then reviewed the restorations; its findings follow the table.
 
 | Check | What was weaker | Outcome |
 | --- | --- | --- |
@@ -289,6 +289,13 @@ Another model restored them, and those restorations have had no second reader.
 | `test_driver_learns_of_objects_that_precede_the_grant` | One executor thread hid that the driver discarded a table in 9 of 56 runs. | **Restored** to two threads, with a further case that forces the race. It failed until the fix of [K1470](bugs/K1470-python-discards-granted-table.md). |
 | `reservation_test.cc` | A condition had to wait for 400 ms instead of 800 ms. | **Restored** as two further tests. Those with 400 ms remain, because only they show that a release ends the wait before the lease does. |
 | `connection_order_test.cc` | No `is_certain()` for the request with 20 ms of uncertainty, or for the stamped one. | **Restored.** |
+
+The tester found two checks that were still weaker. Its verdicts on the other rows are not recorded.
+
+| Check | What was weaker | Outcome |
+| --- | --- | --- |
+| `recommended_client.py` | The timeout of `PREPARE` rose from 10 to 60 s. | **Restored** to the driver's 10 s. |
+| `test_delete_beats_insert_with_the_same_timestamp` | A refused pair was repeated after a measured stall, where release 0.6 allowed no refusal. | **Partly restored.** No refusal is allowed if the insert follows the delete's answer, or in a new test with `timely_age_ms = 200`. With the default, a concurrent pair is still repeated, because the product refuses a late tied `DELETE`. That is now a strict expected failure of [K1277](bugs/K1277-late-tied-writes-are-refused.md). |
 
 A run of random seeds found one violation that concerns none of these rows. In `cql` seed 10017614 on `b2387cfb`,
 a client whose clock is 1.9 s behind writes a cell with a TTL of 1 s after an outage. A read returns it 1.5 s after

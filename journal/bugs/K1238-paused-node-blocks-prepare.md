@@ -25,4 +25,4 @@ Two more round trips in the region per node and text, and one per text in Node.j
 ## What remains
 
 The Node.js driver has no timeout for a single `PREPARE`, and lets all calls with that text wait for the first. A pause that begins between the probe and the `PREPARE` therefore has the old symptom.
-No test shows that window. During a pause, Rust executes new texts without token-aware routing, because `Session::prepare` cannot leave out a node.
+`test_node_write_completes_if_pause_follows_probe` is its expected failure. During a pause, Rust executes new texts without token-aware routing, because `Session::prepare` cannot leave out a node.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** a tester (a model) of the fix of K1122
-- **Test:** none yet
+- **Test:** `tests/regression/write_order/test_write_order.py::test_late_delete_beats_insert_with_the_same_timestamp`, for a late tied `DELETE`
 
 ## Symptom
 

@@ -1,5 +1,6 @@
 """The code of docs/drivers.md gives right answers with slow pages and failing nodes: F18 to F21, F71 to F74."""
 
+import gc
 import itertools
 import os
 import re
@@ -12,10 +13,11 @@ from collections.abc import Iterator
 import pytest
 from cassandra import ConsistencyLevel
 from cassandra.cluster import Session
-from cassandra.query import SimpleStatement
+from cassandra.query import BatchStatement, BatchType, SimpleStatement
 
-from drivers.python.recommended_settings import connect
+from drivers.python.recommended_settings import connect, prepare_statement
 from support.cluster import REPLICATION, ROOT_DIRECTORY, LocalCluster
+from support.promises import check_promise, mark_open_bug
 from support.recommended_clients import RECOMMENDED_COMMANDS, RecommendedClient, execute_in_all, start_clients
 from support.waiting import wait_until
 
@@ -27,6 +29,9 @@ WAN_DELAY_MILLIS = 230
 # Below every timeout and heartbeat of the clients, so that only the node's answer could end a wait for it earlier.
 BLOCKED_SECONDS = 25
 NEW_STATEMENT_COUNT = 12
+PIPELINE_COUNT = 4
+PIPELINE_LANGUAGES = ["java", "node", "python"]  # In Go and Rust, the test clients have no concurrent calls.
+BATCH_TEXT_COUNT = 40  # At 200 ms per text, the batch would exceed the maximum age of a write, 7 s.
 SELECT = "SELECT id FROM app.parcels WHERE depot = ?"
 INSERT = "INSERT INTO app.parcels (depot, id) VALUES (?, 0)"
 SOURCE_FILES = {
@@ -150,6 +155,98 @@ def test_statement_that_a_node_has_not_prepared_executes_once(new_cluster: Local
             assert clients[language].execute_command("execute", key, update) == "ok", language
     totals = session.execute(SimpleStatement("SELECT * FROM app.scans", consistency_level=ConsistencyLevel.QUORUM))
     assert dict(totals) == dict.fromkeys(keys, sum(increments.values()))
+
+
+def execute_pipelines(
+    cluster: LocalCluster, session: Session, command: str, table: str, first_clause: str, second_clause: str
+) -> Iterator[tuple[str, bool, object]]:
+    """Pipelines two UPDATEs of new rows of `table`. In some pipelines, the node answers the first with Unprepared.
+
+    Yields the language, whether the first was acknowledged, and the row's column `value`. The second must succeed.
+    """
+    key_generators = [generate_keys(cluster, session, index) for index in EAST_INDEXES]
+    second = f"UPDATE {table} SET {second_clause}"
+    select = SimpleStatement(f"SELECT value FROM {table} WHERE id = %s", consistency_level=ConsistencyLevel.QUORUM)
+    with start_clients(cluster, PIPELINE_LANGUAGES) as clients:
+        for language, client in clients.items():
+            for keys in key_generators:
+                assert client.execute_command("execute", next(keys), second) == "ok"
+            for index in range(PIPELINE_COUNT):
+                # A round robin of PREPAREs alternates between the nodes, so the key's node changes half as often.
+                key = next(key_generators[index // 2 % 2])
+                first = f"UPDATE /* {language} {index} */ {table} SET {first_clause}"
+                outcomes = client.execute_command(command, key, f"{first};{second}")
+                assert outcomes in ("ok ok", "timeout ok"), language  # The first is refused if its resend is late.
+                yield language, outcomes == "ok ok", session.execute(select, [key]).one().value
+
+
+@pytest.mark.parametrize("command", ["pipeline", "pipeline-batches"])
+def test_resend_after_unprepared_keeps_call_order(new_cluster: LocalCluster, session: Session, command: str) -> None:
+    """K1471. Each append also applies at most once."""
+    session.execute("CREATE TABLE app.routes (id int PRIMARY KEY, value list<int>)")
+    clauses = [f"value = value + [{element}] WHERE id = ?" for element in (1, 2)]
+    results = execute_pipelines(new_cluster, session, command, "app.routes", *clauses)
+    assert [(language, value) for language, is_applied, value in results if value != [1] * is_applied + [2]] == []
+
+
+def test_pipelined_equal_increments_count_once_each(new_cluster: LocalCluster, session: Session) -> None:
+    session.execute("CREATE TABLE app.scans (id int PRIMARY KEY, value counter)")
+    clause = "value = value + 1 WHERE id = ?"
+    results = execute_pipelines(new_cluster, session, "pipeline", "app.scans", clause, clause)
+    assert {(is_applied, value) for _, is_applied, value in results} == {(True, 2)}
+
+
+def test_conditional_append_after_unprepared_applies_once(new_cluster: LocalCluster, session: Session) -> None:
+    session.execute("CREATE TABLE app.routes (id int PRIMARY KEY, owner int, label int, value list<int>)")
+    clauses = ["value = value + [1] WHERE id = ? IF owner = null", "label = 1 WHERE id = ?"]
+    results = execute_pipelines(new_cluster, session, "pipeline", "app.routes", *clauses)
+    assert {(is_applied, str(value)) for _, is_applied, value in results} == {(True, "[1]")}
+
+
+def test_python_batch_outlives_its_prepared_statements(new_cluster: LocalCluster, session: Session) -> None:
+    """K1472. Each text is prepared on one node of east, and its batches go to both."""
+    session.execute("CREATE TABLE app.scans (id int PRIMARY KEY, total counter)")
+    keys = [next(generate_keys(new_cluster, session, index)) for index in EAST_INDEXES]
+    client_session = connect([new_cluster.nodes[0].cql_host], new_cluster.cql_port)
+    with client_session.cluster:
+        batches = [BatchStatement(BatchType.COUNTER) for _ in keys]
+        text = "UPDATE app.scans SET total = total + 1 WHERE id = ?"
+        statement = prepare_statement(client_session, text)
+        for batch, key in zip(batches, keys, strict=True):
+            batch.add(statement, [key])
+        del statement
+        gc.collect()
+        for batch in batches:
+            client_session.execute(batch)
+    totals = session.execute(SimpleStatement("SELECT * FROM app.scans", consistency_level=ConsistencyLevel.QUORUM))
+    assert dict(totals) == dict.fromkeys(keys, 1)
+
+
+@mark_open_bug("K1238")
+def test_node_write_completes_if_pause_follows_probe(new_cluster: LocalCluster, session: Session) -> None:
+    with start_clients(new_cluster, ["node"]) as clients:
+        client = clients["node"]
+        assert client.execute_command("read", 0, SELECT) == ""
+        address = execute_unless_blocked(clients, "suspend-write", 0, INSERT)["node"]
+        new_cluster.pause_nodes([node.cql_host for node in new_cluster.nodes].index(address.split(":")[0]))
+        client.send_command("resume-write", 0, INSERT)
+        # After 7 s, the write is too old for any node.
+        check_promise(client.read_answer() if client.has_answer(7) else "blocked", "ok", "the answer to the write")
+
+
+def test_node_batch_of_new_texts_completes_beside_paused_node(new_cluster: LocalCluster, session: Session) -> None:
+    """K1473. Pauses each node of east in turn, so one of them is that of the client's last probe."""
+    with start_clients(new_cluster, ["node"]) as clients:
+        for paused_index, active_index in itertools.permutations(EAST_INDEXES):
+            depot = next(generate_keys(new_cluster, session, active_index))
+            assert clients["node"].execute_command("write", depot, INSERT) == "ok"
+            new_cluster.pause_nodes(paused_index)
+            for batch_index in range(2):  # The batch's own query plan shifts the phase of the round robin.
+                first_id = (2 * paused_index + batch_index) * BATCH_TEXT_COUNT
+                ids = range(first_id, first_id + BATCH_TEXT_COUNT)
+                texts = ";".join(f"INSERT INTO app.parcels (depot, id) VALUES (?, {parcel_id})" for parcel_id in ids)
+                assert clients["node"].execute_command("batch", depot, texts) == "ok"
+            new_cluster.resume_nodes(paused_index)
 
 
 def test_failed_speculative_attempt_fails_no_call(new_cluster: LocalCluster, session: Session) -> None:

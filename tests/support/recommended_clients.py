@@ -7,6 +7,12 @@ read: an idempotent SELECT at QUORUM. Prints the first column of all rows.
 stream: the same through `stream` of the Node.js driver.
 write: an idempotent write. Prints "ok".
 execute: a statement that is not idempotent. Prints "ok".
+pipeline: in Java, Node.js and Python, starts the statements that ";" separates without waiting. They are not
+    idempotent. Prints "ok", or "timeout" for a WriteTimeout, for each.
+pipeline-batches: the same with each statement in a batch of its own.
+batch: in Node.js, an idempotent batch of the statements that ";" separates. Prints "ok".
+suspend-write: in Node.js, starts a write of a new text, and suspends it after its probe. Prints the probed address.
+resume-write: resumes that write. Prints "ok".
 prepare-again: replaces the Java client's prepared statement. Prints "ok".
 """
 

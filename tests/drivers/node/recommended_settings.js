@@ -4,23 +4,41 @@ const { Client, policies, types } = require('cassandra-driver');
 
 const timestamps = new policies.timestampGeneration.MonotonicTimestampGenerator();
 
-// The driver does not speculate for a PREPARE, whose plan has no options. It goes to a node that has just answered.
+// Adds a timestamp to the options, which are argument `optionsIndex` of a call. The callbacks stay last.
+function addTimestamp(client, args, optionsIndex) {
+  const values = args.filter((value) => typeof value !== 'function').slice(0, optionsIndex + 1);
+  values[optionsIndex] = { ...values[optionsIndex], timestamp: values[optionsIndex]?.timestamp ?? timestamps.next(client) };
+  return [...values, ...args.filter((value) => typeof value === 'function')];
+}
+
+// Stamps each call once. The driver stamps each request, also the resend after Unprepared.
+class StampingClient extends Client {
+  execute(...args) { return super.execute(...addTimestamp(this, args, 2)); }
+
+  eachRow(...args) { return super.eachRow(...addTimestamp(this, args, 2)); }
+
+  batch(...args) { return super.batch(...addTimestamp(this, args, 1)); }
+}
+
+// The driver does not speculate for a PREPARE, whose plan has no options. It goes to a node that has just answered
+// a probe. The next probe starts with that node too, so a paused node delays only one.
 class ProbingPolicy extends policies.loadBalancing.DefaultLoadBalancingPolicy {
   init(client, hosts, callback) {
-    this.probeHosts = () => client.execute('SELECT key FROM system.local', [], { prepare: false, isIdempotent: true })
-      .then((result) => [hosts.get(result.info.queriedHost)].filter(Boolean), () => []);
+    this.probeHosts = () => client.execute('SELECT key FROM system.local', [], { prepare: false, isIdempotent: true, isProbe: true })
+      .then((result) => result.info.queriedHost, () => null).then((address) => { this.responsiveAddress = address; });
     super.init(client, hosts, callback);
   }
 
   newQueryPlan(keyspace, options, callback) {
-    if (options) return super.newQueryPlan(keyspace, options, callback);
-    this.probeHosts().then((responsiveHosts) => super.newQueryPlan(keyspace, options,
-      (error, plan) => callback(error, new Set([...responsiveHosts, ...plan]).values())));
+    if (options && !options.getRawQueryOptions()?.isProbe) return super.newQueryPlan(keyspace, options, callback);
+    const getRank = (host) => (host.address === this.responsiveAddress ? 0 : 1);
+    (options ? Promise.resolve() : this.probeHosts()).then(() => super.newQueryPlan(keyspace, options,
+      (error, plan) => callback(error, [...plan].sort((left, right) => getRank(left) - getRank(right)).values())));
   }
 }
 
 function createClient(options) {
-  return new Client({
+  return new StampingClient({
     ...options,
     localDataCenter: 'east',
     prepareOnAllHosts: false,
@@ -34,7 +52,7 @@ function createClient(options) {
 }
 
 function executeIdempotent(client, text, values, options) {
-  return client.execute(text, values, { ...options, isIdempotent: true, timestamp: timestamps.next(client) });
+  return client.execute(text, values, { ...options, isIdempotent: true });
 }
 
 module.exports = { createClient, executeIdempotent };

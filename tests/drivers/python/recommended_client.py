@@ -3,16 +3,31 @@
 import sys
 from functools import cache, partial
 
-from cassandra import ConsistencyLevel
+from cassandra import ConsistencyLevel, WriteTimeout
+from cassandra.cluster import ResponseFuture
+from cassandra.query import BatchStatement
 
 from drivers.python.recommended_settings import connect, prepare_statement, read_rows, write_idempotent
 
 session = connect([sys.argv[1]], int(sys.argv[2]))
-session._default_timeout = 60  # The timeout of PREPARE, as in the other clients. It has no public setting.
 get_statement = cache(partial(prepare_statement, session))
 
 
+def get_outcome(future: ResponseFuture) -> str:
+    try:
+        future.result()
+    except WriteTimeout:
+        return "timeout"
+    return "ok"
+
+
 def execute_command(command: str, key: str, text: str) -> str:
+    if command.startswith("pipeline"):
+        statements = [get_statement(part).bind([int(key)]) for part in text.split(";")]
+        if command == "pipeline-batches":
+            statements = [BatchStatement().add(statement) for statement in statements]
+        futures = [session.execute_async(statement) for statement in statements]
+        return " ".join(map(get_outcome, futures))
     statement = get_statement(text).bind([int(key)])
     if command == "read":
         statement.consistency_level = ConsistencyLevel.QUORUM

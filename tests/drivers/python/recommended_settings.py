@@ -59,6 +59,8 @@ def connect(hosts: list[str], port: int) -> Session:
         reconnection_policy=ConstantReconnectionPolicy(1, max_attempts=None),
     ).connect()
     session.add_request_init_listener(record_pages)
+    # After Unprepared, a batch needs its texts from this map. The driver's own holds the last result of each weakly.
+    session.cluster._prepared_statements = {}
     return session
 
 
@@ -69,9 +71,7 @@ def prepare_statement(session: Session, text: str) -> PreparedStatement:
     while not (finished := wait(attempts, timeout=0.2, return_when=FIRST_COMPLETED).done):
         attempts.append(executor.submit(session.prepare, text))
     executor.shutdown(wait=False, cancel_futures=True)
-    statement = finished.pop().result()
-    statement.attempts = attempts  # To prepare a batch again, the driver needs the last result, which it holds weakly.
-    return statement
+    return finished.pop().result()
 
 
 def write_idempotent(session: Session, statement: BoundStatement) -> None:

@@ -6,12 +6,31 @@ import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.session.Request;
+import com.datastax.oss.driver.api.core.type.reflect.GenericType;
+import com.datastax.oss.driver.internal.core.session.SessionWrapper;
 import java.time.Duration;
 
 final class Settings {
-  static ResultSet executeIdempotent(CqlSession session, BoundStatement statement) {
-    long timestamp = session.getContext().getTimestampGenerator().next();
-    return session.execute(statement.setIdempotent(true).setQueryTimestamp(timestamp));
+  /** Stamps each call once. The driver stamps each request, also the resend after Unprepared. */
+  static final class StampingSession extends SessionWrapper implements CqlSession {
+    StampingSession(CqlSession session) {
+      super(session);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <RequestT extends Request, ResultT> ResultT execute(RequestT request, GenericType<ResultT> resultType) {
+      if (request instanceof Statement && ((Statement<?>) request).getQueryTimestamp() == Statement.NO_DEFAULT_TIMESTAMP) {
+        request = (RequestT) ((Statement<?>) request).setQueryTimestamp(getContext().getTimestampGenerator().next());
+      }
+      return super.execute(request, resultType);
+    }
+  }
+
+  static ResultSet executeIdempotent(StampingSession session, BoundStatement statement) {
+    return session.execute(statement.setIdempotent(true));
   }
 
   /** Retries on the next node with twice the timeout. Bypasses the driver's cache, so keep the result. */
