@@ -1,7 +1,7 @@
 # The cost of a write above replication
 
-**Both targets are missed by these changes alone.** Three saturated nodes should make the baseline's 74,000 updates per CPU second, and went from 28,900 to 42,800.
-East's write p99 at 300,000 requests/s should be below 90 ms, and is 111 to 127.
+**Both targets are missed.** Three saturated nodes should make as many updates per CPU second as the baseline. These changes alone took them from 28,900 to 42,800; with those
+below CQL, they make 83 to 93% of the baseline's. East's write p99 at 300,000 requests/s should be below 90 ms, and is 84 to 170.
 
 ## Problem
 
@@ -18,11 +18,12 @@ A sample counts for its innermost frame in a module.
 | Updates/s, and their p50 in ms | 456,000, 67 | 213,000, 174 |
 
 - **0.86 waits for a clock poll per write.** In a saturated closed loop, a write takes longer than the version lead. It then waited up to 200 ms for a poll, and looked for it
-  every 50 ms. The loops were partly idle, so their batches were smaller: on an idle machine they woke twice as often per write as now.
+  every 50 ms. That made the p99. The loops stayed 80 to 98% busy, but woke twice as often per write as now, so their batches were smaller.
 - **Cache misses.** A waiting write held about 5 KB in a dozen objects, six of them coroutine frames, and a loop had 2,700 such writes.
 
-The ratio to the baseline was 1.5 with two loops and 2.6 with four. Four loops cost a quarter more per update than two, before these changes and after them;
-three quarters of the writes then move to another loop instead of half. The figure of 1.5 also compared a build with the profile against a baseline with a quarter of the requests in flight.
+The ratio to the baseline was 1.5 with two loops and 2.6 with four, which is only partly explained. Four loops cost a fifth to a quarter more per update than two, before these changes
+and after them. The likely cause is that three quarters of the writes then move to another loop instead of half. The figure of 1.5 also came from a baseline with a quarter
+of the requests in flight, whose cost with two loops was not measured again.
 
 ## Changes
 
@@ -59,6 +60,22 @@ At most one request per second failed in a saturated run, on either build.
 
 Reads and the light load differ by less than their runs do.
 
+With all changes up to `11c569b7`, including those to replication and storage, without the profile, alternately on the Xeon at a load of 29 to 70:
+
+| | Baseline | `58b5a868` | `11c569b7` |
+| --- | --- | --- | --- |
+| Updates per CPU second, four loops | 71,500, 75,300, 78,700 | 36,000, 36,400, 41,000 | 66,600, 62,500, 65,500 |
+| Their p99 in ms | 90, 97, 77 | 223, 222, 227 | 95, 238, 157 |
+| Failed requests in 4 s | 0, 0, 0 | 0, 1, 0 | 1, 6, 3 |
+| Waits for a poll per write | | 0.82, 0.75, 0.64 | Under 0.001 |
+| East's write p99 at 300,000 requests/s | 114, 91 | | 100, 84 |
+| The same after 10 s of warm-up instead of 2 | | | 170, 84 |
+| The same without huge pages | | | 92, 169 |
+| Appends per CPU second, in pairs with one loop and a final read of all data | | 17,800, 27,400, 27,600 | 43,600, 42,400, 43,000 |
+| Point reads per CPU second, likewise | | 113,000, 139,000 | 190,000, 170,000 |
+
+The failures that were recorded, in earlier runs, were late writes that conflicted.
+
 ## What it costs
 
 - While writes are slow, a node sends up to 67 more polls per second, and at most one per slow write. The first slow writes still wait for a regular poll.
@@ -70,5 +87,6 @@ This part still takes 29% of a saturated node, against 26% in the baseline, and 
 its entries in the sequencer and the timestamp groups, the pending write, its copy for [K219](bugs/K219-slower-links-time-out-writes.md), and the move to another loop.
 It reads a clock about ten times. Unprepared statements, batches and reads keep their coroutines.
 
-At 300,000 requests/s, the read p99 is the write p99 minus about 70 ms, so the tail is a wait of the loops, and no property of writes. The 18 loops are 74% busy on average, and a quarter
-of the nodes' CPU time is the loops' time in the kernel. The first touch of a huge page stalls a loop for up to 8 ms.
+At 300,000 requests/s, the read p99 is the write p99 minus about 70 ms, so the tail is a delay of the loops, and no property of writes. It needs no clock poll, and no loop is hot: on the
+Xeon each was 47 to 64% busy, and waited for a core for about half as long again. A quarter of the nodes' CPU time is the loops' time in the kernel. The EPYC's loops were 74% busy on average,
+and **the cause of its tail is not established.** Turning off huge pages had no visible effect, although the first touch of one stalls a loop for up to 8 ms.
