@@ -88,5 +88,5 @@ its entries in the sequencer and the timestamp groups, the pending write, its co
 It reads a clock about ten times. Unprepared statements, batches and reads keep their coroutines.
 
 At 300,000 requests/s, the read p99 is the write p99 minus about 70 ms, so the tail is a delay of the loops, and no property of writes. It needs no clock poll, and no loop is hot: on the
-Xeon each was 47 to 64% busy, and waited for a core for about half as long again. A quarter of the nodes' CPU time is the loops' time in the kernel. The EPYC's loops were 74% busy on average,
+Xeon each was 47 to 64% busy, and waited for a core for about half as long. A quarter of the nodes' CPU time is the loops' time in the kernel. The EPYC's loops were 74% busy on average,
 and **the cause of its tail is not established.** Turning off huge pages had no visible effect, although the first touch of one stalls a loop for up to 8 ms.
