@@ -290,7 +290,8 @@ Another model restored them. A tester, also a model, then reviewed the restorati
 | `reservation_test.cc` | A condition had to wait for 400 ms instead of 800 ms. | **Restored** as two further tests. Those with 400 ms remain, because only they show that a release ends the wait before the lease does. |
 | `connection_order_test.cc` | No `is_certain()` for the request with 20 ms of uncertainty, or for the stamped one. | **Restored.** |
 
-The tester found two checks that were still weaker. Its verdicts on the other rows are not recorded.
+The tester judged `schema_race_test.cc` and `reservation_test.cc` as strict as before, the test of grants stricter, and `connection_order_test.cc` as strict except for the
+deliberate inversion of `is_certain()` at 200 ms in `e254242f`. It found two checks that were still weaker.
 
 | Check | What was weaker | Outcome |
 | --- | --- | --- |

@@ -61,6 +61,7 @@ A replica applies the search's `ConflictDetector` to each entry of that partitio
 read floor to that entry, publishes the floor, and acknowledges. The attempt ends within 275 ms of the successor's start, in virtual time with jitter.
 
 - One committed successor is a complete proof, because the late write is ordered just before it. So the watch needs no quorum and no strong read.
+  That is wrong for an entry with several versions ([K1400](bugs/K1400-backdated-batch-counts-as-successor.md)), and the work per watch needed a bound ([K1401](bugs/K1401-watches-saturate-replicas.md)).
 - The search still decides every other case: equal values, several partial overwrites, successors of the same connection, and the refusal. A lost watch therefore costs only time.
 - A write without a watch pays one test for an empty list. The change deletes no code, and needs format 6.
 
@@ -86,4 +87,4 @@ for one second over 300 ms in every region. Presumably the wider bounds make all
 
 `SilentHomeTest` bounds both paths in round trips, and catches four planted bugs: a partial or an earlier write as the successor, no publication, and no raised floor.
 Random seeds rarely report a successor (56 reports in 2,000 `driver` seeds), so 2,400 seeds also ran with a watch for every contested write. They had 1,926 reports, and one violation among
-pipelined conditional writes with equal timestamps, in a seed that also fails without the change.
+pipelined conditional writes with equal timestamps, in a seed that also fails without the change ([K1480](bugs/K1480-repeated-condition-follows-its-successor.md)).

@@ -1,9 +1,14 @@
 #include "replication/replica/successor_watches.h"
 
+#include <utility>
+
 #include "model/write_conflict.h"
 
 namespace tidemark::replication {
 namespace {
+
+// Bounds the work for one watch, which is done while applying entries, outside the limits of searches.
+constexpr size_t kMaxComparedBytes = 2 * kMaxRemoteCheckBytes;
 
 bool is_successor(std::string_view candidate, const MutationHeader& candidate_header, std::string_view mutation,
                   ClockMicros max_visible_micros) {
@@ -35,15 +40,17 @@ void SuccessorWatches::remove_expired_watches(MonotonicTime now) {
 void SuccessorWatches::handle_applied_entry(const Entry& entry, const MutationHeader& header) {
   if (entry.mutation.size() > kMaxRemoteCheckBytes) return;  // Each watch would expand it again.
   const PartitionHash partition = hash_written_partition(header);
-  const ChangedCells cells = summarize_mutation(entry.mutation).cells;
-  std::erase_if(watches_, [&](Watch& watch) {
-    if (watch.partition != partition || !watch.cells.may_overlap(cells) ||
-        !is_successor(entry.mutation, header, watch.mutation, watch.max_visible_micros)) {
-      return false;
-    }
-    watch.on_successor(entry);
-    return true;
-  });
+  const MutationSummary summary = summarize_mutation(entry.mutation);
+  // A backdated change can lie below a concurrent write, which only the stored rows show.
+  if (summary.has_other_versions) return;
+  for (Watch& watch : watches_) {
+    if (watch.partition != partition || !watch.cells.may_overlap(summary.cells)) continue;
+    watch.compared_bytes += watch.mutation.size() + entry.mutation.size();
+    if (is_successor(entry.mutation, header, watch.mutation, watch.max_visible_micros))
+      std::exchange(watch.on_successor, nullptr)(entry);
+  }
+  std::erase_if(watches_,
+                [](const Watch& watch) { return !watch.on_successor || watch.compared_bytes >= kMaxComparedBytes; });
 }
 
 }  // namespace tidemark::replication

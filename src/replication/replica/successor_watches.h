@@ -36,6 +36,7 @@ class SuccessorWatches {
     MonotonicTime deadline;
     std::string mutation;
     SuccessorCallback on_successor;
+    size_t compared_bytes = 0;  // Of the mutation and an entry, for each comparison.
   };
 
   std::vector<Watch> watches_;
