@@ -36,7 +36,9 @@ DatedTimestamp ClockReference::date_timestamp(int64_t timestamp_micros, Monotoni
     const TimestampEpoch& epoch = schedule.epochs[index];
     const int64_t half_micros = epoch.compute_half_micros(timestamp_micros);
     const microseconds start(half_micros / 2 - epoch.lead_micros);
-    if (timestamp_micros < epoch.first_timestamp_micros || !is_in_window(start, now, latest)) continue;
+    // A ramp defers the start, which prolongs the hold but is no error of the client's clock.
+    const Duration ramp_delay = start - microseconds(timestamp_micros + epoch.wall_offset_micros);
+    if (timestamp_micros < epoch.first_timestamp_micros || !is_in_window(start, now, latest + ramp_delay)) continue;
     const size_t agreed_count = schedule.epoch_count - schedule.proposed_count;
     const bool has_ended =
         index + 1 < schedule.epoch_count && timestamp_micros >= schedule.epochs[index + 1].previous_end_micros;

@@ -85,6 +85,24 @@ TEST(RequestStartTest, LowerLeadKeepsEveryTimestampAndItsOrder) {
   EXPECT_EQ(half_micros, 2 * (end_micros + 30'000));
 }
 
+// K1491.
+TEST(RequestStartTest, RampDoesNotReduceTheMaxTimestampLead) {
+  for (const TimestampTranslation& next :
+       {TimestampTranslation{.lead = 30ms}, {.wall_offset = -500ms, .lead = 100ms}}) {
+    TimestampSchedule schedule = convert_schedule(propose_translation(next));
+    schedule.proposed_count = 0;
+    const TimestampEpoch& epoch = schedule.epochs[1];
+    ASSERT_GT(epoch.ramp_micros, 0);
+    for (int64_t offset_micros = 0; offset_micros <= 2 * epoch.ramp_micros; offset_micros += 10'000) {
+      const int64_t start_micros = epoch.first_timestamp_micros + offset_micros + epoch.wall_offset_micros;
+      const ClockReference reference = make_reference(schedule, start_micros - kMaxTimestampLead / 1us);
+      const Duration max_lead = kMaxTimestampLead - next.wall_offset;
+      EXPECT_EQ(get_verdict(reference, max_lead), TimestampVerdict::kAccepted) << "offset_micros=" << offset_micros;
+      EXPECT_EQ(get_verdict(reference, max_lead + 1us), TimestampVerdict::kTooNew) << "offset_micros=" << offset_micros;
+    }
+  }
+}
+
 TEST(RequestStartTest, AdvancedVersionNeverExceedsThatOfTheLaterTimestamp) {
   TimestampSchedule schedule = convert_schedule(propose_translation({.lead = 30ms}));
   schedule.proposed_count = 0;
