@@ -17,7 +17,10 @@ constexpr size_t kLoopIndexBits = 10;
 // Just after a pause or a partition, the only samples may be delayed ones. Requests then wait for the next polls,
 // rather than conflict with the writes of the following second. The loss of a region widens the bounds by less.
 constexpr Duration kMaxExcessWidth = std::chrono::milliseconds(100);
+// Below kMaxExcessWidth, an old request waits if the excess is above this plus a multiple of the usual width. Its wait
+// blocks the later requests of its connection, so the loss of a region's time servers must not cause it (K1490).
 constexpr Duration kMaxLateExcessWidth = std::chrono::milliseconds(25);
+constexpr int kMaxLateExcessFactor = 2;
 constexpr Duration kMaxSampleWait = std::chrono::milliseconds(700);
 
 // Narrower bounds consist of scheduling delays, which vary too much to reveal a stopped clock.
@@ -297,9 +300,9 @@ AssignedVersion VersionAssigner::assign_client_version(RequestStart start, Clock
 }
 
 bool VersionAssigner::should_await_samples(const ClockBounds& bounds, MonotonicTime now, Duration age) {
-  const std::chrono::microseconds excess_width(bounds.latest - bounds.earliest -
-                                               update_usual_width_micros(bounds, now));
-  if (excess_width <= kMaxLateExcessWidth) {
+  const std::chrono::microseconds usual_width(update_usual_width_micros(bounds, now));
+  const Duration excess_width = std::chrono::microseconds(bounds.latest - bounds.earliest) - usual_width;
+  if (excess_width <= std::min(kMaxLateExcessWidth + kMaxLateExcessFactor * usual_width, kMaxExcessWidth)) {
     last_wide_time_ = {};
     return false;
   }

@@ -31,6 +31,7 @@ struct ServerRequest : std::enable_shared_from_this<ServerRequest> {
     const uint64_t partition_hash = std::hash<std::string_view>()(read_mutation_header(call.mutation)->partition_key);
     if (!stamp.try_order_write(assigned->version, std::array{partition_hash})) return on_done(Outcome::kTimeout);
     attempt.version = assigned->version;
+    attempt.assignment_delay = assigned->assignment_time - assigned->start.arrival_time;
     const clock::TimestampEpoch epoch = boot.clock.read_reference().schedule.epochs.front();
     attempt.measured_constant = 1us * (epoch.wall_offset_micros + epoch.lead_micros);
     std::string mutation = call.mutation;
@@ -69,6 +70,13 @@ Duration Driver::get_clock_error() const {
   return options_.clock_error - (simulator_.get_time() - drift_start_time_) * drift_ppm_ / 1'000'000;
 }
 
+Node& Driver::draw_node() const {
+  while (true) {
+    Node& node = cluster_.draw_node();
+    if (!options_.region || get_region(node.get_id()) == *options_.region) return node;
+  }
+}
+
 int64_t Driver::read_timestamp() {
   int64_t micros = kStartTimestampMicros + (simulator_.get_time() + get_clock_error()) / 1us;
   micros -= micros % options_.resolution_micros;
@@ -99,7 +107,7 @@ void Driver::start_call(Call& call, Node& node) {
 void Driver::send_further_attempt(Call& call, int64_t timestamp_micros) {
   if (call.outcome || call.attempts.size() == options_.max_attempt_count) return;
   simulator_.record_event("further driver attempt");
-  send_attempt(call, cluster_.draw_node(), options_.stamps_each_attempt ? read_timestamp() : timestamp_micros);
+  send_attempt(call, draw_node(), options_.stamps_each_attempt ? read_timestamp() : timestamp_micros);
 }
 
 void Driver::handle_outcome(Call& call, int64_t timestamp_micros, Outcome outcome) {

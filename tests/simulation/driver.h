@@ -13,6 +13,7 @@ struct Attempt {
   int64_t timestamp_micros = 0;
   std::optional<Version> version;  // Absent unless the node assigned one.
   Duration measured_constant{};    // Before the first epoch, what that node then added to timestamps.
+  Duration assignment_delay{};     // From the arrival to the assignment of the version.
 };
 
 // One write of the application.
@@ -34,6 +35,7 @@ struct DriverOptions {
   Duration timeout{};
   Duration clock_error{};
   int64_t resolution_micros = 1;
+  std::optional<RegionIndex> region;  // Restricts draw_node.
 };
 
 // A client process: its clock, a connection to each node, and a driver's timeouts, resends and speculation. The nodes'
@@ -53,6 +55,8 @@ class Driver {
   void disturb_clock(Duration step, int64_t drift_ppm);
 
   [[nodiscard]] Duration get_clock_error() const;
+  // Selects a coordinator, as for a further attempt.
+  [[nodiscard]] Node& draw_node() const;
 
  private:
   int64_t read_timestamp();

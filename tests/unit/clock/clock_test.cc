@@ -760,6 +760,22 @@ TEST(ClockTest, IsolatedNodeWidensItsBoundsThenAssignsNoVersion) {
   EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 5ms);
 }
 
+TEST(VersionAssignerTest, OldRequestAwaitsSamplesAboveAWidthThatDependsOnTheUsualOne) {
+  for (const auto& [usual_width, max_width] : {std::pair{0ms, 25ms}, {10ms, 55ms}, {60ms, 160ms}}) {
+    constexpr ClockMicros kEarliestMicros = 5'000'000;
+    const MonotonicTime now(1h);
+    VersionClock clock([now] { return now; });
+    VersionAssigner assigner(clock, NodeId{1}, 7, 0);
+    const auto has_version = [&](Duration width) {
+      clock.publish_bounds({now, now + 1s, kEarliestMicros, kEarliestMicros + width / 1us});
+      return assigner.assign_version({now - 200ms, kEarliestMicros - 200'000, now}, 0).has_value();
+    };
+    ASSERT_TRUE(has_version(usual_width));
+    EXPECT_TRUE(has_version(max_width)) << "usual_width_ms=" << usual_width / 1ms;
+    EXPECT_FALSE(has_version(max_width + 1ms)) << "usual_width_ms=" << usual_width / 1ms;
+  }
+}
+
 TEST(VersionAssignerTest, AssignsIncreasingVersionsWhenUpperBoundDecreases) {
   const MonotonicTime now(1s);
   VersionClock clock([now] { return now; });
