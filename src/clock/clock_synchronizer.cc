@@ -458,10 +458,19 @@ class Synchronizer final : public ClockSynchronizer {
                                                           std::span<const Duration> min_leases) const {
     if (environment_.clock.is_contradicted()) return std::nullopt;
     for (const Duration min_lease : min_leases) {
-      if (const auto bounds = compute_direct_bounds(now, min_lease, get_link_floor())) return bounds;
-      if (const auto bounds = relayed_samples_.get_bounds(now, min_lease)) return bounds;
+      const std::optional<ClockBounds> direct = compute_direct_bounds(now, min_lease, get_link_floor());
+      const std::optional<ClockBounds> relayed = relayed_samples_.get_bounds(now, min_lease);
+      if (relayed && (!direct || should_keep_relayed_bounds(*relayed, *direct))) return relayed;
+      if (direct) return direct;
     }
     return std::nullopt;
+  }
+
+  // A node that normally has only relayed bounds polls directly on new connections, whose handshakes delay the request
+  // and so raise the upper bound. Disjoint bounds result from a stopped hardware clock, and then the direct ones apply.
+  [[nodiscard]] bool should_keep_relayed_bounds(const ClockBounds& relayed, const ClockBounds& direct) const {
+    return !is_small_cluster_ && !is_time_server() && relayed.latest >= direct.earliest &&
+           relayed.latest < direct.latest && relayed.latest - relayed.earliest < direct.latest - direct.earliest;
   }
 
   // Lets the reading run on while no lease covers it, such that the next boot does not repeat it.

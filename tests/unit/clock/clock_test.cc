@@ -162,6 +162,24 @@ TEST(ClockTest, CheckerDetectsMissingJointEpoch) {
   }
 }
 
+// K1492. The delay models the handshakes that precede the first direct polls of a node that tracks a change.
+TEST(ClockTest, SlowDirectPollsDuringAChangeDoNotWidenRelayedBounds) {
+  constexpr size_t kTrackerIndex = 16;
+  ClockCluster cluster(1, {.node_count = 30, .has_wan_delay = true});
+  start_and_settle(cluster);
+  cluster.machines[kTrackerIndex].outgoing_delay = 200ms;
+  const uint64_t first_epoch = cluster.get_time_servers().epoch();
+  cluster.toggle_membership(0);
+  Duration max_uncertainty{};
+  for (int step = 0; step < 160; ++step) {
+    cluster.run_writes(50ms);
+    max_uncertainty = std::max(max_uncertainty, cluster.get_clock(kTrackerIndex).get_uncertainty().value());
+  }
+  EXPECT_EQ(cluster.get_time_servers().epoch(), first_epoch + 3);
+  EXPECT_LT(max_uncertainty / 1ms, 65);
+  EXPECT_EQ(cluster.results.order_violation_count, 0);
+}
+
 TEST(ClockTest, ReplacingAllTimeServersCausesNoTimeout) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     ClockCluster cluster(seed,
