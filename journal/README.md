@@ -56,6 +56,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [LOCAL_QUORUM reads are served under a lease from the peer replicas](read-leases.md)
 - [Lease witnesses](lease-witnesses.md)
 - [A silent node: speculative attempts that conflict](silent-node.md)
+- [Writes while a region's time servers are silent](silent-time-servers.md)
 - [Regional probes: reads without the home replica](regional-probes.md)
 - [Where the time of each operation goes](operation-times.md)
 - [Rounds of a strong read](strong-read-rounds.md)

@@ -636,3 +636,6 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1471](bugs/K1471-resend-after-unprepared-reorders-writes.md) | The resend after `Unprepared` reorders pipelined writes | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_resend_after_unprepared_keeps_call_order` |
 | [K1472](bugs/K1472-python-batch-loses-prepared-text.md) | A Python batch fails if its prepared statement was collected | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_python_batch_outlives_its_prepared_statements` |
 | [K1473](bugs/K1473-node-probes-paused-node-for-each-text.md) | Node.js probes a paused node for each new text of a batch | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_node_batch_of_new_texts_completes_beside_paused_node` |
+| [K1490](bugs/K1490-speculative-attempt-blocks-connection.md) | Writes wait for 0.7 s when a region's time servers are silent | fixed | `SilentTimeServersTest.SpeculativeAttemptsDelayNoVersion` |
+| [K1491](bugs/K1491-ramp-refuses-early-timestamp.md) | A timestamp less than 1 s ahead is refused while the version lead falls | fixed | `RequestStartTest.RampDoesNotReduceTheMaxTimestampLead` |
+| [K1492](bugs/K1492-handshake-widens-relayed-bounds.md) | A change of the time servers widens the bounds of up to 18 nodes | fixed | `ClockTest.SlowDirectPollsDuringAChangeDoNotWidenRelayedBounds` |

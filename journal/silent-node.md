@@ -80,8 +80,7 @@ read floor to that entry, publishes the floor, and acknowledges. The attempt end
 | The same: the worst second of west and europe | 1,004 and 1,034 | 793 and 993; 965 and 969 |
 
 The three paused nodes of 90 are all of east's time servers. Until their replacement after 7 s, the median write takes 144 to 177 ms in west and 186 to 215 in europe, and
-for one second over 300 ms in every region. Presumably the wider bounds make all writes of west and europe late, and the coordinators first
-[withhold versions](write-order.md#versions-in-the-future). That was not traced, and is unchanged.
+for one second over 300 ms in every region. [A later trace](silent-time-servers.md) found the causes, and removed that second.
 
 ## Checks
 
