@@ -68,6 +68,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 
 - [The request path as coroutines](request-path.md)
 - [The cost of a write below CQL](write-cost.md)
+- [A write's path through replication](write-path.md)
 - [CPU per read](read-cost.md)
 - [A profile-guided build](profile-guided-build.md)
 - [The cost of a write above replication](front-end-cost.md)
