@@ -26,6 +26,14 @@ inline bool is_assigned_element_key(std::string_view element_key) {
 // Returns the key to which an update by index moves the element at `assigned_key`. No other key lies between the two.
 inline std::string make_updated_element_key(std::string_view assigned_key) { return std::string(assigned_key) + '\1'; }
 
+// The key of an appended or prepended element derives from its version.
+inline bool is_added_at(std::string_view element_key, const Version& version) {
+  if (element_key.empty()) return false;
+  std::string prefix(1, element_key.front());
+  append_big_endian(prefix, prefix.front() == 0 ? ~version.clock_micros : version.clock_micros);
+  return element_key.starts_with(prefix);
+}
+
 inline bool is_prepended_after(std::string_view element_key, const Version& version) {
   std::string bound(1, '\0');
   append_big_endian(bound, ~version.clock_micros);

@@ -41,14 +41,6 @@ bool differs_only_in_expiry(const Cell& left, const Cell& right) {
          left.expiry_micros != right.expiry_micros;
 }
 
-// The key of an appended or prepended list element derives from its version (docs/formats/records.md).
-bool is_added_at(const Cell& cell, const Version& version) {
-  if (cell.element_key.empty()) return false;
-  std::string prefix(1, cell.element_key.front());
-  append_big_endian(prefix, prefix.front() == 0 ? ~version.clock_micros : version.clock_micros);
-  return cell.element_key.starts_with(prefix);
-}
-
 // Also holds for the tombstone of an assigned collection.
 bool is_explicit_version(const Version& version) {
   const Version value_version = make_explicit_version(version.clock_micros, /*is_tombstone=*/false);
@@ -102,7 +94,8 @@ ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_mi
     deletes_rows |= row.is_deleted;
     for (Cell cell; reader.read_cell(cell);) {
       row.cells.push_back({cell});
-      if (is_added_at(cell, cell.version) || is_added_at(cell, version_)) row.extended_lists.insert(cell.attribute_id);
+      if (is_added_at(cell.element_key, cell.version) || is_added_at(cell.element_key, version_))
+        row.extended_lists.insert(cell.attribute_id);
       if (cell.attribute_id != kRowMarkerId) ++cell_count;
     }
   };
@@ -146,7 +139,7 @@ std::vector<CellRange> ConflictDetector::list_cell_ranges(RecordKind kind, std::
     if (cell.attribute_id == kRowMarkerId) continue;
     if (!cell.is_element) {
       ranges.push_back(make_element_range(cell.attribute_id));
-    } else if (!is_added_at(cell, cell.version) && !is_added_at(cell, version_)) {
+    } else if (!is_added_at(cell.element_key, cell.version) && !is_added_at(cell.element_key, version_)) {
       ranges.push_back(make_element_range(cell.attribute_id, cell.element_key, std::string(cell.element_key) + '\0'));
     } else if (cell.element_key.front() == 0) {  // Later prepends have lower keys.
       ranges.push_back(make_element_range(cell.attribute_id, {}, cell.element_key));
@@ -168,9 +161,7 @@ void ConflictDetector::add_stored_record(RecordKind kind, std::string_view clust
 }
 
 bool ConflictDetector::has_conflict() const {
-  const auto is_omitted = [](const WrittenCell& cell) {
-    return cell.is_below_tied_assignment && !cell.has_higher_element;
-  };
+  const auto is_omitted = [](const WrittenCell& cell) { return cell.assignment_version > cell.element_version; };
   const auto has_removed_element = [&](const WrittenRow& row) {
     return std::ranges::any_of(row.cells, is_omitted) || std::ranges::any_of(row.element_moves, [](const auto& entry) {
              return entry.second.tombstone_version > entry.second.value_version;
@@ -245,22 +236,23 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
   if (cells.empty()) return;
   has_higher_version_ = true;
   const bool replaces_collection = !cells.front().is_element && cells.front().is_tombstone;
-  const bool is_tied = !is_conditional_ && !is_ballot_version(stored.version) &&
-                       stored.version.clock_micros == version_.clock_micros && replaces_collection;
+  // Two assignments of a collection commute if they store the same elements.
+  const bool compares_elements = !is_conditional_ && !is_ballot_version(stored.version) && replaces_collection &&
+                                 stored.version.clock_micros <= std::max(version_.clock_micros, max_micros_);
   if (stored.is_element) {
     if (!cells.front().is_element && !cells.front().is_tombstone) return check_index_shift(row, stored);
-    if (is_added_at(stored, stored.version) && row.extended_lists.contains(stored.attribute_id))
+    if (is_added_at(stored.element_key, stored.version) && row.extended_lists.contains(stored.attribute_id))
       check_addition_order(stored.version);
     cells = find_equal_cells(cells, stored, has_lower_key);
-    const bool is_repeated = is_tied && !cells.empty() && is_same_change(stored, cells.front());
+    const bool is_repeated = compares_elements && !cells.empty() && is_same_change(stored, cells.front());
     if (replaces_collection && !stored.is_tombstone && !is_repeated) record_override(stored.version);
   }
   for (WrittenCell& written : cells) {
     written.cover_micros = std::min(written.cover_micros, stored.version.clock_micros);
-    written.has_higher_element |= stored.is_element;
+    if (stored.is_element) written.element_version = std::max(written.element_version, stored.version);
     if (is_same_change(stored, written)) continue;
-    if (is_tied && written.is_element && !stored.is_element) {
-      written.is_below_tied_assignment = true;
+    if (compares_elements && written.is_element && !stored.is_element) {
+      written.assignment_version = std::max(written.assignment_version, stored.version);
       continue;
     }
     // The tombstone of an overwritten collection has the previous version, whose writer_id is another loop's.

@@ -82,10 +82,10 @@ class ConflictDetector {
 
   struct WrittenCell : Cell {
     ClockMicros cover_micros = kNeverMicros;  // Of the first higher version.
-    // Of an element: an assignment with the mutation's timestamp has replaced its collection. That differs from the
-    // mutation unless it has stored the element too, as another attempt does.
-    bool is_below_tied_assignment = false;
-    bool has_higher_element = false;
+    // Of an assigned element: the tombstone of a tied or concurrent assignment of its collection. That differs from the
+    // mutation unless the element is stored above it, as by an equal assignment.
+    Version assignment_version;
+    Version element_version;  // The highest stored one.
   };
   struct ElementMove {
     Version tombstone_version;  // At the assigned key.
