@@ -196,7 +196,9 @@ void handle_reservation(LocalReplica& replica, AcceptorTables& tables, Request r
     return reply({});
   }
   tables.reservations.remove_closed_reservations(shard_id, replica.get_closed_micros());
-  answer->set_reservation_state(tables.reservations.add_reservation(shard_id, reservation));
+  answer->set_reservation_state(tables.barriers.get_claims().refuses_reservation(shard_id, reservation)
+                                    ? AcceptorReply::OVERTAKEN
+                                    : tables.reservations.add_reservation(shard_id, reservation));
   if (answer->reservation_state() == AcceptorReply::BLOCKED) replica.request_closed_timestamp();
   if (!request.has_barrier() || answer->reservation_state() != AcceptorReply::GRANTED)
     return report_promises(replica, std::move(reservation), answer, std::move(reply));
@@ -214,6 +216,9 @@ void handle_claim(LocalReplica& replica, AcceptorTables& tables, const Claim& cl
   answer.set_reservation_state(tables.barriers.add_claim(replica.get_shard_id(), claim));
   if (answer.reservation_state() == AcceptorReply::GRANTED)
     replica.record_barrier(decode_version(claim.version()).clock_micros);
+  // The search would miss that write. If it fails instead, its barrier no longer refuses the claim.
+  if (tables.reservations.blocks_claim(replica.get_shard_id(), claim))
+    answer.set_reservation_state(AcceptorReply::BLOCKED);
   reply(answer.SerializeAsString());
 }
 

@@ -6,6 +6,7 @@
 #include "serial/acceptor_quorum.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
+#include "serial/timeouts.h"
 
 namespace tidemark::serial {
 namespace {
@@ -26,8 +27,9 @@ Request make_claim_request(const clock::AssignedVersion& assigned, const std::st
   claim.set_version(encode_version(assigned.version));
   claim.set_min_micros(assigned.min_version_micros);
   claim.set_connection_id(assigned.start.connection_id);
-  claim.set_partition_hash(
-      replication::hash_written_partition(read_mutation_header(mutation).value_or(MutationHeader{})));
+  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
+  claim.set_partition_hash(replication::hash_written_partition(header));
+  claim.set_instance_key(make_instance_key(header.store_name, header.partition_key));
   claim.set_is_conditional(is_conditional);
   if (mutation.size() <= kMaxClaimedMutationBytes) {
     claim.set_mutation(mutation);
@@ -37,11 +39,22 @@ Request make_claim_request(const clock::AssignedVersion& assigned, const std::st
   return request;
 }
 
-Outcome get_outcome(const std::vector<AcceptorReply>& replies) {
-  if (replies.empty()) return Outcome::kUnavailable;
-  const auto state = std::ranges::max_element(replies, {}, &AcceptorReply::reservation_state)->reservation_state();
-  if (state == AcceptorReply::GRANTED) return Outcome::kSuccess;
-  return state == AcceptorReply::OVERLOADED ? Outcome::kOverloaded : Outcome::kTimeout;
+// The arguments must outlive the call.
+Coroutine<Outcome> claim_part(const SerialClient& client, const clock::AssignedVersion& assigned,
+                              const batch::Part& part, bool is_conditional) {
+  const MonotonicTime deadline = client.scheduler.get_time() + kBlockedTimeout;
+  while (true) {
+    const std::vector<AcceptorReply> replies = co_await await_callback<std::vector<AcceptorReply>>([&](auto on_done) {
+      call_acceptor_quorum(client, part.shard_id, make_claim_request(assigned, part.mutation, is_conditional), nullptr,
+                           std::move(on_done));
+    });
+    if (replies.empty()) co_return Outcome::kUnavailable;
+    const auto state = std::ranges::max_element(replies, {}, &AcceptorReply::reservation_state)->reservation_state();
+    if (state == AcceptorReply::GRANTED) co_return Outcome::kSuccess;
+    if (state == AcceptorReply::OVERLOADED) co_return Outcome::kOverloaded;
+    if (state != AcceptorReply::BLOCKED || client.scheduler.get_time() >= deadline) co_return Outcome::kTimeout;
+    co_await sleep_for(client.scheduler, kBlockedPollInterval);
+  }
 }
 
 }  // namespace
@@ -50,17 +63,16 @@ Coroutine<Outcome> claim_interval(SerialClient client, clock::AssignedVersion as
                                   const std::vector<batch::Part>& parts, bool is_conditional) {
   kClaims.add_count();
   Outcome outcome = Outcome::kSuccess;
-  const IndexedStep claim_part = [&](size_t index, StatusCallback on_claimed) {
+  const IndexedStep start_claim = [&](size_t index, StatusCallback on_claimed) {
     if (outcome != Outcome::kSuccess) return on_claimed(absl::OkStatus());
-    call_acceptor_quorum(
-        client, parts[index].shard_id, make_claim_request(assigned, parts[index].mutation, is_conditional), nullptr,
-        [&outcome, on_claimed = std::move(on_claimed)](const std::vector<AcceptorReply>& replies) mutable {
-          if (outcome == Outcome::kSuccess) outcome = get_outcome(replies);
-          on_claimed(absl::OkStatus());
-        });
+    start_coroutine(claim_part(client, assigned, parts[index], is_conditional),
+                    [&outcome, on_claimed = std::move(on_claimed)](Outcome part_outcome) mutable {
+                      if (outcome == Outcome::kSuccess) outcome = part_outcome;
+                      on_claimed(absl::OkStatus());
+                    });
   };
   const absl::Status status = co_await await_callback<absl::Status>(
-      [&](auto on_done) { run_steps(parts.size(), kMaxConcurrentPartCount, claim_part, std::move(on_done)); });
+      [&](auto on_done) { run_steps(parts.size(), kMaxConcurrentPartCount, start_claim, std::move(on_done)); });
   co_return status.ok() ? outcome : Outcome::kUnavailable;
 }
 

@@ -13,8 +13,8 @@ namespace tidemark::serial {
 
 // Claims the interval of the uncertain arrival of `assigned` for `parts`, which carry its version. Yields kTimeout if
 // the result depends on their order with a list edit, a ballot or another claimed write from that interval, and
-// kOverloaded or kUnavailable if the acceptors cannot tell. After kSuccess they refuse such requests, and the caller
-// must search the stored cells. `parts` must outlive the call.
+// kOverloaded or kUnavailable if the acceptors cannot tell. After kSuccess they refuse such requests, the reserving
+// writes of the interval have ended, and the caller must search the stored cells. `parts` must outlive the call.
 Coroutine<replication::Outcome> claim_interval(SerialClient client, clock::AssignedVersion assigned,
                                                const std::vector<batch::Part>& parts, bool is_conditional);
 

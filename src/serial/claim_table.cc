@@ -1,7 +1,9 @@
 #include "serial/claim_table.h"
 
 #include <algorithm>
+#include <set>
 
+#include "base/counter.h"
 #include "model/token.h"
 #include "model/write_conflict.h"
 #include "serial/footprint.h"
@@ -14,8 +16,11 @@ namespace {
 using replication::PartitionHash;
 
 constexpr size_t kEntryOverheadBytes = 224;
+constexpr size_t kChangeBytes = 36;             // In a B-tree node that is two thirds full.
 constexpr size_t kMaxEvictedClaimCount = 2048;  // Per shard.
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
+
+const Counter kComparisons("claim_comparisons_total", "Comparisons of a write with a claim that it may conflict with.");
 
 }  // namespace
 
@@ -32,7 +37,9 @@ Footprint ClaimTable::Entry::compute_footprint() const {
   return cells;
 }
 
-size_t ClaimTable::Entry::get_size_bytes() const { return kEntryOverheadBytes + mutation.size() + footprint.size(); }
+size_t ClaimTable::Entry::get_size_bytes(size_t change_count) const {
+  return kEntryOverheadBytes + mutation.size() + footprint.size() + kChangeBytes * change_count;
+}
 
 ClaimTable::RowHash ClaimTable::hash_changed_row(std::string_view mutation) {
   RowHash row = kAnyRow;
@@ -45,37 +52,46 @@ ClaimTable::RowHash ClaimTable::hash_changed_row(std::string_view mutation) {
   return is_well_formed && record_count == 1 ? row : kAnyRow;
 }
 
-bool ClaimTable::has_conflict(const Entry& write, const EntryList& others) {
-  if (others.empty()) return false;
-  // At the start of its interval the write is below all others, and none of them is a successor.
-  std::optional<ConflictDetector> detector;
-  if (std::string mutation = write.mutation; !mutation.empty()) {
+bool ClaimTable::has_conflict(const Entry& write, const std::vector<ChangeKey>& changes, bool is_claim) const {
+  std::set<const Entry*> compared_entries;
+  const auto conflicts_with = [&](const auto& element) {
+    const Entry& other = *element.second;
+    if (other.version.clock_micros < write.min_micros || other.min_micros > write.version.clock_micros) return false;
+    if (is_claim && other.version.writer_id == write.version.writer_id && other.connection_id == write.connection_id)
+      return false;
+    if (!compared_entries.insert(&other).second) return false;
+    kComparisons.add_count();
+    if (write.mutation.empty() || other.mutation.empty())
+      return do_footprints_overlap(write.compute_footprint(), other.compute_footprint());
+    // At the start of its interval the write is below all others, and none of them is a successor.
+    std::string mutation = write.mutation;
     stamp_mutation(mutation, {write.min_micros, write.version.logical_counter, write.version.writer_id});
-    detector.emplace(mutation, UINT64_MAX);
-  }
-  const auto add_record = [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
-    detector->add_stored_record(kind, clustering_key, record);
+    ConflictDetector detector(mutation, UINT64_MAX);
+    const auto add_record = [&detector](RecordKind kind, std::string_view clustering_key, std::string_view record) {
+      detector.add_stored_record(kind, clustering_key, record);
+    };
+    return !expand_mutation(other.mutation, add_record) || detector.has_conflict();
   };
-  return std::ranges::any_of(others, [&](const Entry* other) {
-    if (!detector || other->mutation.empty())
-      return do_footprints_overlap(write.compute_footprint(), other->compute_footprint());
-    return !expand_mutation(other->mutation, add_record) || detector->has_conflict();
+  return std::ranges::any_of(changes, [&](const ChangeKey& change) {
+    auto position = changes_.lower_bound({{change.target, 0}, nullptr});
+    while (position != changes_.end() && position->first.target == change.target) {
+      if (position->first.effect == change.effect) {
+        position = changes_.lower_bound({{change.target, change.effect + 1}, nullptr});
+      } else if (conflicts_with(*position++)) {
+        return true;
+      }
+    }
+    return false;
   });
 }
 
-ClaimTable::EntryList ClaimTable::find_overlaps(ShardId shard_id, PartitionHash partition, RowHash row,
-                                                ClockMicros min_micros, ClockMicros max_micros) const {
+ClaimTable::EntryList ClaimTable::find_overlaps(ShardId shard_id, PartitionHash partition, ClockMicros min_micros,
+                                                ClockMicros max_micros) const {
   EntryList overlaps;
-  const auto add_range = [&](RowHash first_row, RowHash last_row) {
-    const auto end = entries_.upper_bound({shard_id, partition, last_row, UINT64_MAX});
-    for (auto position = entries_.lower_bound({shard_id, partition, first_row, min_micros}); position != end;
-         ++position) {
-      const Entry& entry = position->second;
-      if (entry.version.clock_micros >= min_micros && entry.min_micros <= max_micros) overlaps.push_back(&entry);
-    }
-  };
-  add_range(kAnyRow, row == kAnyRow ? UINT32_MAX : kAnyRow);
-  if (row != kAnyRow) add_range(row, row);
+  const auto end = entries_.upper_bound({shard_id, partition, Version{UINT64_MAX}});
+  for (auto position = entries_.lower_bound({shard_id, partition, Version{min_micros}}); position != end; ++position) {
+    if (position->second.min_micros <= max_micros) overlaps.push_back(&position->second);
+  }
   return overlaps;
 }
 
@@ -87,21 +103,19 @@ AcceptorReply::ReservationState ClaimTable::add_claim(ShardId shard_id, const Cl
               commutation_class,
               claim.mutation(),
               claim.footprint().SerializeAsString()};
-  const Version& version = entry.version;
-  const RowHash row = hash_changed_row(entry.mutation);
-  const Key key{shard_id, claim.partition_hash(), row, version.clock_micros};
-  EntryList others = find_overlaps(shard_id, claim.partition_hash(), row, entry.min_micros, version.clock_micros);
-  const auto is_repeated = [&](const Entry* other) {
-    return other->version == version && other->mutation == entry.mutation && other->footprint == entry.footprint;
+  const Key key{shard_id, claim.partition_hash(), entry.version};
+  const auto is_repeated = [&entry](const auto& element) {
+    return element.second.mutation == entry.mutation && element.second.footprint == entry.footprint;
   };
-  if (std::ranges::any_of(others, is_repeated)) return AcceptorReply::GRANTED;
-  std::erase_if(others, [&](const Entry* other) {
-    return other->version.writer_id == version.writer_id && other->connection_id == entry.connection_id;
-  });
-  if (has_conflict(entry, others)) return AcceptorReply::OVERTAKEN;
-  if (has_evicted_higher_claim(key)) return AcceptorReply::OVERLOADED;
-  used_bytes_ += entry.get_size_bytes();
-  expiries_.emplace_back(scheduler_.get_time() + kBarrierLifetime, entries_.emplace(key, std::move(entry)));
+  if (const auto [first, end] = entries_.equal_range(key); std::any_of(first, end, is_repeated))
+    return AcceptorReply::GRANTED;
+  const std::vector<ChangeKey> changes = list_change_keys(shard_id, claim.partition_hash(), entry.mutation);
+  if (has_conflict(entry, changes, /*is_claim=*/true)) return AcceptorReply::OVERTAKEN;
+  if (has_evicted_higher_claim(key, entry)) return AcceptorReply::OVERLOADED;
+  used_bytes_ += entry.get_size_bytes(changes.size());
+  const auto position = entries_.emplace(key, std::move(entry));
+  for (const ChangeKey& change : changes) changes_.emplace(change, &position->second);
+  expiries_.emplace_back(scheduler_.get_time() + kBarrierLifetime, position);
   remove_old_entries();
   return AcceptorReply::GRANTED;
 }
@@ -110,46 +124,57 @@ bool ClaimTable::refuses_write(ShardId shard_id, const MutationHeader& header, s
   if (entries_.empty()) return false;
   const Version& version = header.version;
   const PartitionHash partition = replication::hash_written_partition(header);
-  const RowHash row = hash_changed_row(mutation);
-  for (const RowHash claimed_row : {row, kAnyRow}) {
-    const auto [first, end] = entries_.equal_range({shard_id, partition, claimed_row, version.clock_micros});
-    if (std::any_of(first, end, [&](const auto& element) { return element.second.version == version; })) return false;
+  const auto next = entries_.lower_bound({shard_id, partition, Version{version.clock_micros}});
+  if (next == entries_.end() || std::get<0>(next->first) != shard_id || std::get<1>(next->first) != partition ||
+      entries_.contains({shard_id, partition, version})) {
+    return false;
   }
-  const EntryList others = find_overlaps(shard_id, partition, row, version.clock_micros, version.clock_micros);
-  return !others.empty() &&
-         has_conflict({.version = version, .min_micros = version.clock_micros, .mutation = std::string(mutation)},
-                      others);
+  return has_conflict({.version = version, .min_micros = version.clock_micros, .mutation = std::string(mutation)},
+                      list_change_keys(shard_id, partition, mutation), /*is_claim=*/false);
+}
+
+bool ClaimTable::are_cells_claimed(ShardId shard_id, PartitionHash partition, const Footprint& cells,
+                                   const Version& version, uint64_t connection_id, uint32_t commutation_class) const {
+  return std::ranges::any_of(
+      find_overlaps(shard_id, partition, version.clock_micros, version.clock_micros), [&](const Entry* entry) {
+        if (entry->version.writer_id == version.writer_id && entry->connection_id == connection_id) return false;
+        if (commutation_class != 0 && entry->commutation_class == commutation_class) return false;
+        return do_footprints_overlap(entry->compute_footprint(), cells);
+      });
 }
 
 bool ClaimTable::refuses_edit(ShardId shard_id, const Barrier& barrier) const {
-  const Version version = decode_version(barrier.version());
-  for (const Barrier::Partition& partition : barrier.partitions()) {
-    for (const Entry* entry :
-         find_overlaps(shard_id, partition.hash(), kAnyRow, version.clock_micros, version.clock_micros)) {
-      if (entry->version.writer_id == version.writer_id && entry->connection_id == barrier.connection_id()) continue;
-      if (entry->commutation_class != 0 && entry->commutation_class == barrier.commutation_class()) continue;
-      if (std::ranges::any_of(partition.footprints(),
-                              std::bind_front(do_footprints_overlap, entry->compute_footprint())))
-        return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(barrier.partitions(), [&](const Barrier::Partition& partition) {
+    return std::ranges::any_of(partition.footprints(), [&](const Footprint& cells) {
+      return are_cells_claimed(shard_id, partition.hash(), cells, decode_version(barrier.version()),
+                               barrier.connection_id(), barrier.commutation_class());
+    });
+  });
+}
+
+bool ClaimTable::refuses_reservation(ShardId shard_id, const Reservation& reservation) const {
+  if (entries_.empty() || !reservation.has_sender()) return false;
+  const Version version{.clock_micros = reservation.version_micros(), .writer_id = reservation.sender().writer_id()};
+  return std::ranges::any_of(reservation.partitions(), [&](const Reservation::Partition& partition) {
+    return are_cells_claimed(shard_id, partition.hash(), partition.footprint(), version,
+                             reservation.sender().connection_id(), reservation.commutation_class());
+  });
 }
 
 void ClaimTable::find_claimed_cells(ShardId shard_id, const Barrier& barrier, Footprint& cells) const {
   const ClockMicros ballot_micros = decode_version(barrier.version()).clock_micros;
   for (const Barrier::Partition& partition : barrier.partitions()) {
     // The ballot of a conditional write can equal the end of its own interval.
-    for (const Entry* entry : find_overlaps(shard_id, partition.hash(), kAnyRow, ballot_micros + 1, ballot_micros))
+    for (const Entry* entry : find_overlaps(shard_id, partition.hash(), ballot_micros + 1, ballot_micros))
       merge_footprints(cells, entry->compute_footprint());
   }
 }
 
 // A lower claim is evicted after its write has committed, unless a fault delays that, so the search finds the write.
-bool ClaimTable::has_evicted_higher_claim(const Key& key) const {
+bool ClaimTable::has_evicted_higher_claim(const Key& key, const Entry& entry) const {
   const auto evicted = evictions_.find(std::get<ShardId>(key));
-  const EvictedClaim claim{std::get<1>(key), std::get<2>(key), std::get<3>(key)};
-  if (evicted == evictions_.end() || evicted->second.max_micros < claim.version_micros) return false;
+  if (evicted == evictions_.end() || evicted->second.max_micros < entry.version.clock_micros) return false;
+  const EvictedClaim claim{std::get<1>(key), hash_changed_row(entry.mutation), entry.version.clock_micros};
   return evicted->second.untracked_micros >= claim.version_micros ||
          std::ranges::any_of(evicted->second.claims, [&claim](const EvictedClaim& other) {
            return other.partition == claim.partition && other.version_micros >= claim.version_micros &&
@@ -157,8 +182,8 @@ bool ClaimTable::has_evicted_higher_claim(const Key& key) const {
          });
 }
 
-void ClaimTable::record_eviction(const Key& key) {
-  const auto& [shard_id, partition, row, version_micros] = key;
+void ClaimTable::record_eviction(const Key& key, const Entry& entry) {
+  const auto& [shard_id, partition, version] = key;
   EvictedClaims& evicted = evictions_[shard_id];
   if (evicted.claims.size() == kMaxEvictedClaimCount) {
     const auto middle = evicted.claims.begin() + kMaxEvictedClaimCount / 2;
@@ -166,8 +191,8 @@ void ClaimTable::record_eviction(const Key& key) {
     evicted.untracked_micros = std::max(evicted.untracked_micros, highest->version_micros);
     evicted.claims.erase(evicted.claims.begin(), middle);
   }
-  evicted.claims.push_back({partition, row, version_micros});
-  evicted.max_micros = std::max(evicted.max_micros, version_micros);
+  evicted.claims.push_back({partition, hash_changed_row(entry.mutation), version.clock_micros});
+  evicted.max_micros = std::max(evicted.max_micros, version.clock_micros);
 }
 
 void ClaimTable::remove_old_entries() {
@@ -177,11 +202,14 @@ void ClaimTable::remove_old_entries() {
     if (expiry_time <= now) {
       evictions_.clear();  // The evicted claims are older than this one.
     } else if (used_bytes_ > budget_bytes_) {
-      record_eviction(entry->first);
+      record_eviction(entry->first, entry->second);
     } else {
       break;
     }
-    used_bytes_ -= entry->second.get_size_bytes();
+    const std::vector<ChangeKey> changes =
+        list_change_keys(std::get<0>(entry->first), std::get<1>(entry->first), entry->second.mutation);
+    for (const ChangeKey& change : changes) changes_.erase({change, &entry->second});
+    used_bytes_ -= entry->second.get_size_bytes(changes.size());
     entries_.erase(entry);
   }
   if (expiries_.empty() || std::exchange(is_expiry_scheduled_, true)) return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <map>
 #include <string>
@@ -9,6 +11,7 @@
 #include "base/scheduler.h"
 #include "model/version.h"
 #include "replication/partition_hash.h"
+#include "serial/change_keys.h"
 #include "serial/serial.pb.h"
 
 namespace tidemark::serial {
@@ -30,6 +33,9 @@ class ClaimTable {
   // Whether the list edit that raises `barrier` reads cells that are claimed at its version.
   [[nodiscard]] bool refuses_edit(ShardId shard_id, const Barrier& barrier) const;
 
+  // Whether `reservation` has a sender, and cells that another connection has claimed at its version.
+  [[nodiscard]] bool refuses_reservation(ShardId shard_id, const Reservation& reservation) const;
+
   // Adds to `cells` those that are claimed at the version of `barrier`.
   void find_claimed_cells(ShardId shard_id, const Barrier& barrier, Footprint& cells) const;
 
@@ -46,9 +52,9 @@ class ClaimTable {
     std::string footprint;  // Serialized. Replaces an empty mutation.
 
     [[nodiscard]] Footprint compute_footprint() const;
-    [[nodiscard]] size_t get_size_bytes() const;
+    [[nodiscard]] size_t get_size_bytes(size_t change_count) const;
   };
-  using Key = std::tuple<ShardId, replication::PartitionHash, RowHash, ClockMicros>;  // Ends with Entry::version.
+  using Key = std::tuple<ShardId, replication::PartitionHash, Version>;
   using Entries = std::multimap<Key, Entry>;
   using EntryList = std::vector<const Entry*>;
 
@@ -64,20 +70,26 @@ class ClaimTable {
   };
 
   static RowHash hash_changed_row(std::string_view mutation);
-  // Whether the order of `write` and any of `others` affects the data.
-  static bool has_conflict(const Entry& write, const EntryList& others);
+  // Whether the order of `write`, which has `changes`, and a claim with an overlapping interval affects the data. The
+  // claims of its own connection count unless it `is_claim`.
+  [[nodiscard]] bool has_conflict(const Entry& write, const std::vector<ChangeKey>& changes, bool is_claim) const;
+  // Whether a write with `version`, `connection_id` and `commutation_class` conflicts with a claim of `cells`.
+  [[nodiscard]] bool are_cells_claimed(ShardId shard_id, replication::PartitionHash partition, const Footprint& cells,
+                                       const Version& version, uint64_t connection_id,
+                                       uint32_t commutation_class) const;
 
-  // Returns the claims that may include `row`, and whose intervals overlap [min_micros, max_micros].
-  [[nodiscard]] EntryList find_overlaps(ShardId shard_id, replication::PartitionHash partition, RowHash row,
-                                        ClockMicros min_micros, ClockMicros max_micros) const;
-  [[nodiscard]] bool has_evicted_higher_claim(const Key& key) const;
-  void record_eviction(const Key& key);
+  // Returns the claims whose intervals overlap [min_micros, max_micros].
+  [[nodiscard]] EntryList find_overlaps(ShardId shard_id, replication::PartitionHash partition, ClockMicros min_micros,
+                                        ClockMicros max_micros) const;
+  [[nodiscard]] bool has_evicted_higher_claim(const Key& key, const Entry& entry) const;
+  void record_eviction(const Key& key, const Entry& entry);
   void remove_old_entries();
 
   Scheduler& scheduler_;
   const size_t budget_bytes_;
   size_t used_bytes_ = 0;
   Entries entries_;
+  absl::btree_set<std::pair<ChangeKey, const Entry*>> changes_;       // Of entries_.
   std::deque<std::pair<MonotonicTime, Entries::iterator>> expiries_;  // Ascending.
   std::map<ShardId, EvictedClaims> evictions_;
   bool is_expiry_scheduled_ = false;

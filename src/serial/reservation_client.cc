@@ -18,8 +18,6 @@ namespace {
 using replication::Outcome;
 
 constexpr size_t kMaxConcurrentSearchCount = 64;
-constexpr Duration kBlockedTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kBlockedPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kReleaseInterval = std::chrono::seconds(1);
 constexpr int kMaxReleaseCount = 10;
 
@@ -112,10 +110,15 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
     reservation.set_commutation_class(request_.commutation_class);
     if (request_.raises_barrier) add_barrier(partition_indexes, call);
     const auto& shard = shards_.emplace_back(std::make_shared<ShardReservation>(client_, shard_id, call));
+    if (request_.meets_claims) {
+      reservation.mutable_sender()->set_writer_id(request_.version.writer_id);
+      reservation.mutable_sender()->set_connection_id(request_.connection_id);
+    }
     for (const size_t index : partition_indexes) {
       const PartitionCells& cells = request_.partitions[index];
       Reservation::Partition& partition = *reservation.add_partitions();
       partition.set_instance_key(make_instance_key(cells.store_name, cells.partition_key));
+      if (request_.meets_claims) partition.set_hash(replication::hash_partition(cells.store_name, cells.partition_key));
       *partition.mutable_footprint() = cells.footprint;
       if (cells.read_footprint) *partition.mutable_read_footprint() = *cells.read_footprint;
       if (cells.barrier_micros != 0) promises_[index] = cells.barrier_micros;

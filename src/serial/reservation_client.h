@@ -14,6 +14,7 @@ struct ReservationRequest {
   uint32_t commutation_class = 0;  // Writes of one nonzero class need not read each other's changes.
   uint64_t connection_id = 0;      // See clock::RequestStart.
   std::vector<PartitionCells> partitions;
+  bool meets_claims = false;    // See Reservation::sender.
   bool raises_barrier = false;  // For each read_footprint. Requires format 5.
 };
 

@@ -4,13 +4,15 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "serial/claim_table.h"
 #include "serial/footprint.h"
+#include "serial/instance_rows.h"
 #include "serial/timeouts.h"
 
 namespace tidemark::serial {
 namespace {
 
-constexpr size_t kEntryOverheadBytes = 192;
+constexpr size_t kEntryOverheadBytes = 216;
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 // No write with a lower version can start after this time.
 constexpr Duration kFinishedReaderLifetime = replication::Options{}.closed_timestamp_lag;
@@ -71,6 +73,8 @@ AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_
       partition.clear_instance_key();
       append_sized(entry.partitions, partition.SerializeAsString());
     }
+    if (reservation.has_sender())
+      entry.sender.emplace(reservation.sender().writer_id(), reservation.sender().connection_id());
     entry.charge = budget_.charge_bytes(kEntryOverheadBytes + entry.partitions.capacity());
     entries_.emplace(key, std::move(entry));
     schedule_expiry();
@@ -104,6 +108,21 @@ void ReservationTable::find_reserved_cells(ShardId shard_id, std::string_view in
       return true;
     });
   }
+}
+
+// The lease does not count: a committed batch is finished without its coordinator.
+bool ReservationTable::blocks_claim(ShardId shard_id, const Claim& claim) const {
+  const Version version = decode_version(claim.version());
+  const auto [first, end] = find_versions(
+      entries_, shard_id, std::min<ClockMicros>(claim.min_micros(), version.clock_micros), version.clock_micros + 1);
+  const auto has_claimed_cells = [&claim](const Reservation::Partition& partition) {
+    return do_footprints_overlap(partition.footprint(), compute_claimed_cells(claim));
+  };
+  return std::any_of(first, end, [&](const auto& element) {
+    const Entry& entry = element.second;
+    return entry.sender && *entry.sender != std::pair<uint64_t, uint64_t>(version.writer_id, claim.connection_id()) &&
+           entry.has_partition(claim.instance_key(), has_claimed_cells);
+  });
 }
 
 void ReservationTable::schedule_expiry() {

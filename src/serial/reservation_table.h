@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <tuple>
 
@@ -32,6 +33,9 @@ class ReservationTable {
   void find_reserved_cells(ShardId shard_id, std::string_view instance_key, ClockMicros ballot_micros,
                            Selection selection, Footprint& cells) const;
 
+  // Whether a write that makes no claim, from another connection, has reserved cells of `claim` within its interval.
+  [[nodiscard]] bool blocks_claim(ShardId shard_id, const Claim& claim) const;
+
  private:
   struct Entry {
     uint32_t commutation_class = 0;
@@ -40,6 +44,7 @@ class ReservationTable {
     MonotonicTime lease_end_time;  // See kReservationLease.
     std::string partitions;        // The sized instance key and the sized Reservation::Partition of each.
     ByteBudget::Charge charge;
+    std::optional<std::pair<uint64_t, uint64_t>> sender;  // The writer id and connection id of Reservation::sender.
 
     // Whether `predicate` holds for a partition with `instance_key`.
     bool has_partition(std::string_view instance_key,

@@ -51,7 +51,9 @@ std::string stamp_with_start_version(const Operation& operation) {
 
 // The lowest version of a write that `operation` must not undo.
 ClockMicros get_first_later_micros(const Operation& operation) {
-  return get_start_version(operation).clock_micros + get_concurrency_micros(operation) + 1;
+  const ClockMicros start_micros =
+      operation.min_start_micros() != 0 ? operation.min_start_micros() : get_start_version(operation).clock_micros;
+  return start_micros + get_concurrency_micros(operation) + 1;
 }
 
 // Returns nullopt if all operations are reads.
@@ -407,12 +409,25 @@ class Round : public std::enable_shared_from_this<Round> {
     return mutation;
   }
 
+  // The promises lack the removals of this round. Those with a lower start version are applied first.
   [[nodiscard]] bool would_undo_removal(const Operation& operation) const {
-    return std::ranges::any_of(ballot_->get_removals(), [&operation](const AcceptorReply::Removal& removal) {
-      return removal.version_micros() >= get_first_later_micros(operation) &&
+    if (operation.stored_element_hashes().empty()) return false;
+    const auto is_undone = [&operation](ClockMicros removal_micros, uint32_t element_hash) {
+      return removal_micros >= get_first_later_micros(operation) &&
              std::ranges::any_of(operation.stored_element_hashes(),
-                                 std::bind_front(do_element_hashes_match, removal.element_hash()));
-    });
+                                 std::bind_front(do_element_hashes_match, element_hash));
+    };
+    const auto is_reported_removal_undone = [&](const AcceptorReply::Removal& removal) {
+      return is_undone(removal.version_micros(), removal.element_hash());
+    };
+    const auto is_pending_removal_undone = [&](const PendingOperation& other) {
+      const Version start = get_start_version(other.operation);
+      return start < get_start_version(operation) &&
+             std::ranges::any_of(other.operation.removed_element_hashes(),
+                                 std::bind_front(is_undone, start.clock_micros));
+    };
+    return std::ranges::any_of(ballot_->get_removals(), is_reported_removal_undone) ||
+           (operation.min_start_micros() != 0 && std::ranges::any_of(input_.operations, is_pending_removal_undone));
   }
 
   void check_write_order(size_t index, StatusCallback on_checked) {

@@ -43,6 +43,10 @@ inline constexpr Duration kReservationLease = std::chrono::milliseconds(1200);
 // Ends a reservation without a release while no timestamps close. It outlasts the recovery of a logged batch.
 inline constexpr Duration kReservationLifetime = 3 * replication::Options{}.closed_timestamp_lag;
 
+// Of a reservation or a claim that waits for another write.
+inline constexpr Duration kBlockedTimeout = std::chrono::milliseconds(1500);
+inline constexpr Duration kBlockedPollInterval = std::chrono::milliseconds(20);
+
 // Of a barrier or a claim. An origin accepts no lower write after this time.
 inline constexpr Duration kBarrierLifetime =
     replication::Options{}.closed_timestamp_lag + replication::Options{}.max_version_lead;

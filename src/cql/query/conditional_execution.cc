@@ -259,6 +259,7 @@ class ConditionalExecution final : public Execution {
       request.stored_element_hashes = partition.stored_element_hashes;
       request.removed_element_hashes = partition.removed_element_hashes;
     }
+    if (assigned_.has_uncertain_arrival()) request.min_start_micros = assigned_.min_version_micros;
     co_return co_await decide_request(request);
   }
 

@@ -394,6 +394,7 @@ class WriteExecution final : public Execution {
   Coroutine<absl::Status> reserve_cells() {
     serial::ReservationRequest request{assigned_.version, find_commutation_class(evaluation_->mutations),
                                        assigned_.start.connection_id};
+    request.meets_claims = !assigned_.has_uncertain_arrival();
     for (const PartitionWrite& partition : get_partitions()) {
       if (!reserved_stores_.contains(partition.store_name))
         request.partitions.push_back(find_used_cells(partition, assigned_.version));

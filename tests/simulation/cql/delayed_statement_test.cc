@@ -500,15 +500,134 @@ TEST_F(UncertainArrivalTest, WriteDoesNotUndoLaterOneOfAnotherPausedNode) {
 TEST_F(UncertainArrivalTest, WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim) {
   cluster_.network.set_blocked(NodeId{kEurope + 1}, NodeId{kWest + 1}, true);
   pause_node(kEurope, 400ms);
-  pause_node(kWest, 900ms);
   start_unstamped(kEurope, "UPDATE {table} SET a = 1 WHERE {row}");
   simulator_.run_for(200ms);
+  pause_node(kWest, 700ms);  // After a longer pause the write reserves its cells.
   const Call& second = start_call(kWest, make_request("UPDATE {table} SET a = 2 WHERE {row}"));
   simulator_.run_for(100ms);
   extend_interval(kEurope);
   wait_for_calls();
   cluster_.network.unblock_all();
   test::expect_open_bug("K1460", second.get_outcome() != Outcome::kSuccess || read_column("a") == Value{2});
+}
+
+// K1461. The removal finds no element, so its claim has no cells.
+TEST_F(UncertainArrivalTest, ConditionalAppendDoesNotUndoLaterConditionalRemoval) {
+  int acknowledged_count = 0;
+  for (const bool is_stamped : {false, true}) {
+    for (const int removal_node : {kEast, kWest}) {
+      for (Duration removal_pause = 320ms; removal_pause <= 720ms; removal_pause += 40ms) {
+        execute_statement("UPDATE {table} SET l = [1] WHERE {row}");
+        pause_node(kEurope, 400ms);
+        pause_node(removal_node, removal_pause);
+        start_unstamped(kEurope, "UPDATE {table} SET l = l + [7] WHERE {row} IF EXISTS");
+        simulator_.run_for(200ms);
+        const std::string text = "UPDATE {table} SET l = l - [7] WHERE {row} IF EXISTS";
+        const Call& removal =
+            is_stamped ? start_call(removal_node, make_request(text)) : start_unstamped(removal_node, text);
+        simulator_.run_for(100ms);
+        extend_interval(kEurope);
+        wait_for_calls();
+        simulator_.run_for(3s);
+        if (removal.get_outcome() != Outcome::kSuccess) continue;
+        ++acknowledged_count;
+        EXPECT_THAT(read_column("l"), ElementsAre(1)) << removal.describe_call() << " pause_ms=" << removal_pause / 1ms;
+      }
+    }
+  }
+  EXPECT_GE(acknowledged_count, 11);
+}
+
+// K1463. The interval ends before the batch has written its parts.
+TEST_F(UncertainArrivalTest, WriteDoesNotUndoLaterLoggedBatch) {
+  int acknowledged_count = 0;
+  for (const std::string condition : {"", " IF EXISTS"}) {
+    for (const auto& [paused_node, batch_node] : {std::pair(kWest, kEurope), {kEast, kEurope}, {kEurope, kWest}}) {
+      for (const Duration delay : {5ms, 40ms, 80ms, 150ms}) {
+        execute_statement("UPDATE {table} SET a = 0 WHERE {row}");
+        pause_node(paused_node, 205ms + delay);
+        start_unstamped(paused_node, "UPDATE {table} SET a = 1 WHERE {row}" + condition);
+        simulator_.run_for(200ms);
+        const Call& batch = start_call(batch_node, make_logged_batch("UPDATE {table} SET a = 2 WHERE {row}"));
+        simulator_.run_for(delay);
+        extend_interval(paused_node);
+        wait_for_calls();
+        simulator_.run_for(3s);
+        if (batch.get_outcome() != Outcome::kSuccess) continue;
+        ++acknowledged_count;
+        EXPECT_THAT(read_column("a"), ElementsAre(2))
+            << condition << " paused_node=" << paused_node << " delay_ms=" << delay / 1ms;
+      }
+    }
+  }
+  EXPECT_GE(acknowledged_count, 8);
+}
+
+// K1464
+TEST_F(UncertainArrivalTest, EqualAssignmentsOfCollectionSucceed) {
+  const std::string assignment = "UPDATE {table} SET l = [4, 5] WHERE {row}";
+  for (const Duration west_pause : {400ms, 900ms}) {
+    const auto [first, second] = run_inverted_calls(assignment, assignment, 400ms, west_pause);
+    EXPECT_EQ(first.get_outcome(), Outcome::kSuccess) << first.describe_call();
+    EXPECT_EQ(second.get_outcome(), Outcome::kSuccess) << second.describe_call();
+  }
+}
+
+TEST_F(DelayedStatementTest, LateAssignmentSucceedsOnlyBelowEqualCollection) {
+  for (const std::string value : {"[4, 5]", "[4]", "[4, 5, 6]", "[4, 6]", "[]"}) {
+    const Request late = make_request("UPDATE {table} SET l = [4, 5] WHERE {row}");
+    simulator_.run_for(100ms);
+    execute_statement("UPDATE {table} SET l = " + value + " WHERE {row}");
+    EXPECT_EQ(run_attempt(kWest, late).get_outcome(), value == "[4, 5]" ? Outcome::kSuccess : Outcome::kRefused)
+        << value;
+  }
+}
+
+// K1464. The claim and the barrier each reach their own region's acceptor first.
+TEST_F(UncertainArrivalTest, WriteOrListEditSucceeds) {
+  for (const Duration delay : {5ms, 15ms, 25ms, 60ms}) {
+    execute_statement("UPDATE {table} SET l = [1] WHERE {row}");
+    pause_node(kEurope, 202ms + delay);
+    const Call& append = start_unstamped(kEurope, "UPDATE {table} SET l = l + [7] WHERE {row}");
+    simulator_.run_for(200ms);
+    const Call& removal = start_call(kEast, make_request("UPDATE {table} SET l = l - [7] WHERE {row}"));
+    simulator_.run_for(delay);
+    extend_interval(kEurope);
+    wait_for_calls();
+    simulator_.run_for(3s);
+    const bool is_removed = removal.get_outcome() == Outcome::kSuccess;
+    EXPECT_TRUE(is_removed || append.get_outcome() == Outcome::kSuccess) << "delay_ms=" << delay / 1ms;
+    EXPECT_EQ(read_column("l"), (is_removed ? Value{1} : Value{1, 7})) << "delay_ms=" << delay / 1ms;
+  }
+}
+
+TEST_F(UncertainArrivalTest, WriteSucceedsAfterRefutedConditionalWrite) {
+  const auto [first, second] = run_inverted_calls("UPDATE {table} SET a = 1 WHERE {row} IF a = 9",
+                                                  "UPDATE {table} SET a = 2 WHERE {row}", 400ms, 900ms);
+  ASSERT_TRUE(is_refuted(first)) << first.describe_call();
+  test::expect_open_bug("K1465", second.get_outcome() == Outcome::kSuccess);
+}
+
+// The removal finds no element at the end of its interval, so it claims no cells.
+TEST_F(UncertainArrivalTest, RemovalPrecedesLaterUpdateByIndex) {
+  execute_statement("UPDATE {table} SET l = [1, 2] WHERE {row}");
+  pause_node(kEurope, 800ms);
+  const Call& removal = start_unstamped(kEurope, "UPDATE {table} SET l = l - [1] WHERE {row}");
+  simulator_.run_for(200ms);
+  execute_statement("UPDATE {table} SET l[0] = 7 WHERE {row}");
+  extend_interval(kEurope);
+  wait_for_calls();
+  test::expect_open_bug("K1467", removal.get_outcome() != Outcome::kSuccess || read_column("l") == Value{7});
+}
+
+TEST_F(UncertainArrivalTest, ConditionalAppendPrecedesLaterAppend) {
+  pause_node(kEurope, 800ms);
+  const Call& append = start_unstamped(kEurope, "UPDATE {table} SET l = l + [2] WHERE {row} IF EXISTS");
+  simulator_.run_for(200ms);
+  execute_statement("UPDATE {table} SET l = l + [3] WHERE {row}");
+  extend_interval(kEurope);
+  wait_for_calls();
+  test::expect_open_bug("K1467", append.get_outcome() != Outcome::kSuccess || read_column("l") == Value{1, 2, 3});
 }
 
 TEST_F(UncertainArrivalTest, WritesThatCommuteSucceed) {

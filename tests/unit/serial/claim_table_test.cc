@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "base/counter.h"
 #include "model/mutation.h"
+#include "model/write_conflict.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
 #include "support/task_queue.h"
@@ -12,6 +14,56 @@ namespace {
 
 constexpr ShardId kShardId{};
 constexpr AttributeId kColumn = 5;
+constexpr AttributeId kCollection = 6;
+
+using Change = std::function<void(MutationBuilder&)>;
+
+MutationBuilder build_mutation(const std::vector<Change>& changes) {
+  MutationBuilder builder({.table_id = kFirstUserTableId}, "key");
+  for (const Change& change : changes) {
+    builder.begin_row("row");
+    change(builder);
+  }
+  return builder;
+}
+
+std::vector<Change> list_sample_changes() {
+  std::vector<Change> changes{[](MutationBuilder& builder) { builder.delete_partition(); },
+                              [](MutationBuilder& builder) {
+                                builder.delete_range({"a", "z"});
+                              },
+                              [](MutationBuilder& builder) { builder.delete_row(); },
+                              [](MutationBuilder& builder) { builder.set_row_marker(); },
+                              [](MutationBuilder& builder) { builder.set_row_marker(/*ttl_seconds=*/9); },
+                              [](MutationBuilder& builder) { builder.delete_cell(kColumn); },
+                              [](MutationBuilder& builder) { builder.set_cell(kColumn, "a", /*ttl_seconds=*/9); },
+                              [](MutationBuilder& builder) { builder.delete_cell(kCollection); },
+                              [](MutationBuilder& builder) { builder.overwrite_collection(kCollection); },
+                              [](MutationBuilder& builder) { builder.delete_element(kCollection, "a"); },
+                              [](MutationBuilder& builder) { builder.append_list_element(kCollection, "a"); },
+                              [](MutationBuilder& builder) { builder.prepend_list_element(kCollection, "a"); }};
+  for (const char* value : {"a", "b"}) {
+    changes.emplace_back([value](MutationBuilder& builder) { builder.set_cell(kColumn, value); });
+    changes.emplace_back([value](MutationBuilder& builder) { builder.set_element(kCollection, "a", value); });
+    changes.emplace_back([value](MutationBuilder& builder) {
+      builder.overwrite_collection(kCollection);
+      builder.set_element(kCollection, value, "");
+    });
+    changes.emplace_back([value](MutationBuilder& builder) {
+      builder.begin_static_row();
+      builder.set_cell(kColumn, value);
+    });
+  }
+  return changes;
+}
+
+uint64_t get_comparison_count() {
+  for (const Counter* counter : Counter::list_counters()) {
+    if (counter->get_name() == std::string_view("claim_comparisons_total")) return counter->get_value();
+  }
+  ADD_FAILURE() << "claim_comparisons_total is not registered";
+  return 0;
+}
 
 class ClaimTableTest : public testing::Test {
  protected:
@@ -21,6 +73,11 @@ class ClaimTableTest : public testing::Test {
     MutationBuilder builder({.table_id = kFirstUserTableId}, "key");
     builder.begin_row(row);
     builder.set_cell(kColumn, value);
+    return make_claim(connection_id, min_micros, max_micros, std::move(builder));
+  }
+
+  static Claim make_claim(uint64_t connection_id, ClockMicros min_micros, ClockMicros max_micros,
+                          MutationBuilder builder) {
     const Version version{.clock_micros = max_micros, .writer_id = connection_id};
     Claim claim;
     claim.set_mutation(builder.finish_mutation());
@@ -63,6 +120,46 @@ TEST_F(ClaimTableTest, RefusesUnclaimedWriteOnlyWithinInterval) {
   EXPECT_FALSE(refuses_write(make_claim(2, 0, 170, "row", "a")));
   EXPECT_FALSE(refuses_write(make_claim(2, 0, 99, "row", "c")));
   EXPECT_FALSE(refuses_write(make_claim(2, 0, 201, "row", "c")));
+}
+
+// K1462
+TEST_F(ClaimTableTest, ClaimsOfBulkLoadAreNotCompared) {
+  ClaimTable table(scheduler_, /*budget_bytes=*/size_t{1} << 20);
+  const uint64_t initial_count = get_comparison_count();
+  for (uint64_t index = 0; index < 500; ++index) {
+    MutationBuilder builder = build_mutation({});
+    builder.begin_row(std::to_string(index));
+    builder.set_cell(kColumn, std::to_string(index));
+    builder.begin_static_row();
+    builder.set_cell(kColumn, "equal");
+    builder.set_element(kCollection, std::to_string(index), "");
+    const Claim claim = make_claim(1 + index % 4, 100, 200 + index, std::move(builder));
+    ASSERT_EQ(table.add_claim(kShardId, claim, 0), AcceptorReply::GRANTED);
+  }
+  EXPECT_EQ(get_comparison_count(), initial_count);
+  EXPECT_EQ(table.add_claim(kShardId, make_claim(5, 100, 900, "7", "other"), 0), AcceptorReply::OVERTAKEN);
+  EXPECT_EQ(get_comparison_count(), initial_count + 1);
+}
+
+TEST_F(ClaimTableTest, IndexFindsEveryConflict) {
+  const std::vector<Change> changes = list_sample_changes();
+  for (size_t first_index = 0; first_index < changes.size(); ++first_index) {
+    for (size_t second_index = 0; second_index < changes.size(); ++second_index) {
+      const Claim first = make_claim(2, 100, 200, build_mutation({changes[first_index]}));
+      const Claim second = make_claim(4, 50, 300, build_mutation({changes[second_index]}));
+      std::string mutation = second.mutation();
+      stamp_mutation(mutation, {.clock_micros = 50, .writer_id = 4});
+      ConflictDetector detector(mutation, UINT64_MAX);
+      ASSERT_TRUE(
+          expand_mutation(first.mutation(), [&](RecordKind kind, std::string_view row, std::string_view record) {
+            detector.add_stored_record(kind, row, record);
+          }));
+      ClaimTable table(scheduler_, /*budget_bytes=*/4096);
+      ASSERT_EQ(table.add_claim(kShardId, first, 0), AcceptorReply::GRANTED);
+      EXPECT_EQ(table.add_claim(kShardId, second, 0) == AcceptorReply::OVERTAKEN, detector.has_conflict())
+          << "first_index=" << first_index << " second_index=" << second_index;
+    }
+  }
 }
 
 TEST_F(ClaimTableTest, FootprintConflictsWithEveryValue) {
