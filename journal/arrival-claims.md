@@ -16,11 +16,21 @@ Any two quorums share an acceptor, which refuses the second of two requests that
 | A claimed write with an overlapping interval, on any node | The claim is refused | Its claim is refused |
 | A list edit with a version in the interval | Its barrier refuses the claim | Its barrier is refused |
 | A ballot in the interval | Its barrier refuses the claim. So does a higher one if the claimed write is conditional | The cells count as reserved, so the next ballot follows the write |
+| A write that reserves its cells, such as a logged batch, and makes no claim | The claim waits for its end | Its reservation is refused |
 | Any other plain write in the interval | The search finds it | An origin that has the claim refuses it |
 | `TRUNCATE` | The write is refused, as before | It is discarded with the table's other writes |
 
 The last plain case has no quorum. A write that a fault keeps uncommitted during the search is still missed ([F9](bugs/F9-paused-node-dates-unstamped-write-late.md)),
 and so is one that follows it at the replica that lacks the claim ([K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md)).
+
+### Reservations
+
+The search sees a write only if that commits within the version lead. Every slower write already reserves its cells at two acceptors, so the reservation meets the claim
+([K1463](bugs/K1463-unstamped-write-undoes-logged-batch.md)). The claim waits instead of being refused, because the search then compares values, and the other write may yet fail.
+A write that will claim its own interval is exempt: two of them would wait for each other.
+
+A conditional write takes effect at a ballot above its interval. The proposer therefore compares it with the removals since the start of that interval
+([K1461](bugs/K1461-conditional-append-undoes-conditional-removal.md)).
 
 ## Options
 
@@ -55,5 +65,6 @@ The first two differ by less than the noise. The third was about a quarter slowe
 There, each write is compared with all overlapping claims of its row. In a profile, the table of claims took 5% of the samples. Two thirds of that were writes that listed those claims to find their own,
 which is now a lookup. After that change, three more alternating runs of the third load gave 15.2, 13.2 and 7.9 before, and 15.3, 12.9 and 8.5 after.
 Of their writes, 1.4%, 4.1% and 69% failed before, and 0, 0 and 5.4% after, so that load is beyond the capacity of both builds.
+Those figures precede the index of claims, which ended the pairwise comparisons ([K1462](bugs/K1462-claims-are-compared-pairwise.md)).
 
 A write with a timestamp tests one more empty map, and only if it is below its shard's latest barrier.

@@ -619,8 +619,8 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1325](bugs/K1325-accepted-loss-before-first-round.md) | `repair --accept-loss` before a keyspace's first round leaves no gap | partly fixed | `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `ArchiverTest.AcceptedLossBeforeTheCreationIsNoGap` |
 | [K1326](bugs/K1326-retention-change-before-first-round.md) | A raised retention discards the restore points of a keyspace without a round | partly fixed | `EarlyRetentionChangeTest`, `KeyspaceTest.FirstHistoryChangeRecordsTheInitialRetention` |
 | [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | open | none; the window is half a version lead, so a cluster test would depend on timing |
-| [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval` |
-| [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode` |
+| [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | partly fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval` |
+| [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | partly fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode` |
 | [K1308](bugs/K1308-own-write-refuses-unstamped-successor.md) | After a stall, a list edit without a timestamp is refused because of its own connection | open | none yet |
 | [K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md) | A delayed write loses to an earlier one without a timestamp at an origin that lacks its claim | open | `UncertainArrivalTest.WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim` |
 | [K1440](bugs/K1440-heal-replaces-time-servers.md) | The heal of a partition replaces working time servers | fixed | `tests/simulation/time_server_test.cc` |
@@ -639,3 +639,10 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1490](bugs/K1490-speculative-attempt-blocks-connection.md) | Writes wait for 0.7 s when a region's time servers are silent | fixed | `SilentTimeServersTest.SpeculativeAttemptsDelayNoVersion` |
 | [K1491](bugs/K1491-ramp-refuses-early-timestamp.md) | A timestamp less than 1 s ahead is refused while the version lead falls | fixed | `RequestStartTest.RampDoesNotReduceTheMaxTimestampLead` |
 | [K1492](bugs/K1492-handshake-widens-relayed-bounds.md) | A change of the time servers widens the bounds of up to 18 nodes | fixed | `ClockTest.SlowDirectPollsDuringAChangeDoNotWidenRelayedBounds` |
+| [K1461](bugs/K1461-conditional-append-undoes-conditional-removal.md) | A conditional append without a timestamp undoes a later conditional removal | fixed | `UncertainArrivalTest.ConditionalAppendDoesNotUndoLaterConditionalRemoval` |
+| [K1462](bugs/K1462-claims-are-compared-pairwise.md) | A bulk load of one partition collapses after a pause | fixed | `ClaimTableTest.ClaimsOfBulkLoadAreNotCompared`, `ClaimTableTest.IndexFindsEveryConflict` |
+| [K1463](bugs/K1463-unstamped-write-undoes-logged-batch.md) | A write without a timestamp undoes a later logged batch | fixed | `UncertainArrivalTest.WriteDoesNotUndoLaterLoggedBatch` |
+| [K1464](bugs/K1464-claims-refuse-equal-collections.md) | Claims refuse equal collections, and both a write and a list edit | fixed | `UncertainArrivalTest.EqualAssignmentsOfCollectionSucceed`, `UncertainArrivalTest.WriteOrListEditSucceeds`, `DelayedStatementTest.LateAssignmentSucceedsOnlyBelowEqualCollection` |
+| [K1465](bugs/K1465-claim-without-effect-refuses-writes.md) | The claim of a write without effect refuses other writes | open | `UncertainArrivalTest.WriteSucceedsAfterRefutedConditionalWrite` |
+| [K1466](bugs/K1466-old-acceptor-grants-conflicting-claims.md) | K1306 and K1307 remain while a replica runs release 0.6 | open | `tests/upgrade/test_claim_releases.py` |
+| [K1467](bugs/K1467-unstamped-list-write-follows-later-one.md) | A list write without a timestamp takes effect after a later one | open | `UncertainArrivalTest.RemovalPrecedesLaterUpdateByIndex`, `UncertainArrivalTest.ConditionalAppendPrecedesLaterAppend` |

@@ -1,6 +1,6 @@
 # K1306: A list write without a timestamp that waited in a paused node undoes a later removal
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester (a model) of the fix of K1300
 - **Test:** `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval`
 
@@ -16,6 +16,7 @@ Only the barrier protects a removal that found no element, and since [K1300](K13
 
 The write [claims its interval](../arrival-claims.md) at the acceptors. Of a claim and a barrier within its interval that share cells, the second is refused.
 Dating the write by the start of its arrival had prevented this too, but caused K1300.
+The first fix missed [K1461](K1461-conditional-append-undoes-conditional-removal.md). [K1466](K1466-old-acceptor-grants-conflicting-claims.md) remains during an upgrade.
 
 ## Cost
 

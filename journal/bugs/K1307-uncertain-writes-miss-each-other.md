@@ -1,6 +1,6 @@
 # K1307: Two writes without timestamps that waited in one paused node can change their order
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester (a model) of the fix of K1300
 - **Test:** `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`
 
@@ -16,7 +16,7 @@ Both were checked before either was logged, so the arrivals of the requests behi
 ## Fix
 
 Each [claims its interval](../arrival-claims.md) at two acceptors, and the second of two conflicting claims is refused. An origin that has a claim also refuses a conflicting write with a version in its interval.
-[K1460](K1460-origin-without-claim-accepts-delayed-write.md) remains.
+[K1460](K1460-origin-without-claim-accepts-delayed-write.md) remains, and during an upgrade [K1466](K1466-old-acceptor-grants-conflicting-claims.md).
 
 ## Cost
 

@@ -18,6 +18,7 @@ The same holds for an origin that has restarted or has evicted the claim, and fo
 ## Fix
 
 Attempted: the claim goes to all three replicas, and each origin that has it refuses the write. That fixed the cases without a further fault, and this test still fails.
+Since [K1463](K1463-unstamped-write-undoes-logged-batch.md), a later write that reserves its cells meets the claim at a quorum. Waiting in a socket causes no reservation.
 Two complete fixes were not built:
 
 - Await the third replica, and seal it if it is silent, as a barrier does. A replica in a backlog would be sealed, and refuse the writes of all clients for about a second.
