@@ -1,7 +1,7 @@
 # The large-cluster scenario on release 0.6
 
 **The scenario has run to its end on 300 machines at the full rate, with no wrong answer. It missed the target of no failed write: in the latest run 10,627 failed
-outside the cut-off region, which is 0.02%.** [Where the time goes](where-time-goes.md) has the last two runs, and this page the earlier ones.
+outside the cut-off region, which is 0.02%.** [Where the time goes](where-time-goes.md) has the last two runs and one of release 0.7, and this page the earlier ones.
 [docs/benchmarks.md](../docs/benchmarks.md#the-scenario) describes the command, and [an earlier entry](saltmere-scenario-0.4.md) the runs of release 0.4.
 Every figure is from one run.
 

@@ -110,7 +110,87 @@ The limits are counted, and the idle machines wait, as in the first table.
 
 The second power loss was easier in one respect: its busiest survivors had at most 1.4 cores stolen, not 2.2. **The heal did not improve.**
 
-## What stands in the way
+## Third table
+
+Commit `3277e4f5` with the committed profile, which predates its latest changes, and the upgrade from release 0.6. It took **1,044 s**, of which the timetable fixes 875 and left 55 unused.
+The other 114 s have the same **limit of 43 s**. No answer was wrong, all records were read back, and `verify` agreed.
+
+The scenario is harder than before. A 13th client writes its keys, a thirteenth of all, through the three regions, and a tenth of west loses power while that region runs both releases.
+In both power losses the nodes were paused, and lost their unsynced writes after 24 s. **The machines were easier:** 8% of their cores were stolen instead of 17 to 20%, and at most 2.7
+cores instead of 3.1 in the seconds examined. The wall clocks were slewed every 10 s. So the gains of [K1440 and K1441](full-size.md), of the cheaper writes and of the other changes are not known by themselves.
+
+| Target | Result | |
+| --- | --- | --- |
+| Under 0.001% of failed writes outside the cut-off region | 1,035 of 50.4 million, or **0.002%**; it was 0.02% | **Missed** |
+| Convergence within 30 s | 3 s after each restart, 4 s after the erased disk, 5 s after the heal | Met |
+| A write p99 within twice its limit in each phase | In 8 of 14 phases. The misses are in bold below. | **Missed** |
+
+Latencies are of writes, in ms, for east / west / europe. A p99's limit is the round trip to the nearest other replica. Where over 1% of the shards lack that one, it is the round trip to the
+farther. Where over 1% of the writes first go to a silent node, the speculation delay of 200 ms is added. The limits in seconds are counted, and the idle machines wait, as in the first table.
+
+| Phase | Limit, s | 50% / 90% / last, s | p50 | p99 | Its limit | Failed writes | Computing | Sending: node + tunnel | Stolen | Idle | Disk | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Start-up | 0.7 | 7 / 7 / 7 | | | | | 2 | 0 + 4 | 2 | 92 | 1 | No tail |
+| Create and prepare | 2.3 | 14 / 20 / 21 | | | | | 5 | 3 + 11 | 6 | 76 | 7 | More work: the 13th client prepares on 300 nodes |
+| Load | 19.5 | 20 / 23 / 28 | | | | | 8 | 6 + 22 | 10 | 53 | 20 | The 13th client |
+| Steady on 0.6 | 0 | 0 / 0 / 0 | 73 / 72 / 84 | 91 / 96 / 113 | 60 / 60 / 80 | 0 | 4 | 2 + 13 | 8 | 73 | 9 | No tail |
+| Half upgrade | The timetable's 126 | 2 / 98 / 113 | 73 / 74 / 85 | **196** / 164 / 144 | 80 / 140 / 140 | 5 | 5 | 3 + 14 | 9 | 69 | 10 | Their turn |
+| Power loss in the upgrade | 0 | 0 / 2 / 8 | 74 / 74 / 85 | 104 / **874** / 117 | 80 / 340 / 80 | **653** | 4 | 3 + 15 | 8 | 69 | 9 | A fault: west's nodes failed some speculative attempts |
+| Restart in the upgrade | 0.7 | 0 / 0 / 2 | 75 / 74 / 86 | 120 / **148** / 117 | 60 / 60 / 80 | 0 | 4 | 3 + 14 | 10 | 70 | 10 | They are the restarted nodes |
+| Rollback | 126 | 2 / 97 / 113 | 73 / 74 / 84 | **199** / 160 / 142 | 80 / 140 / 140 | 6 | 5 | 3 + 14 | 8 | 70 | 9 | Their turn |
+| Upgrade | 243 | 113 / 215 / 231 | 72 / 72 / 85 | 114 / 148 / 149 | 80 / 140 / 140 | 8 | 5 | 3 + 14 | 9 | 69 | 9 | Their turn |
+| Finalization | 0.7 | 10 for the command | 71 / 71 / 85 | 94 / 94 / 118 | 60 / 60 / 80 | 0 | 4 | 2 + 14 | 8 | 73 | 9 | |
+| Steady | 0 | 0 / 0 / 0 | 71 / 72 / 85 | 97 / 104 / 126 | 60 / 60 / 80 | 0 | 4 | 2 + 14 | 8 | 72 | 9 | No tail |
+| Onboarding, by tenant | 4.1 | 11 / 19 / 24 | 71 / 72 / 86 | 110 / 117 / 135 | 60 / 60 / 80 | 0 | 5 | 3 + 15 | 10 | 66 | 11 | A fault: the power loss. `CREATE` took 252 / 484 ms |
+| Power loss | 0 | 6 / 6 / 6 | 71 / 74 / 87 | **563 / 308 / 351** | 280 / 140 / 140 | **360** | 6 | 3 + 16 | 10 | 65 | 10 | Waiting for the replacement of east's time servers |
+| Restart | 0.7 | 0 / 0 / 2 | 72 / 72 / 84 | **150 / 147 / 209** | 60 / 60 / 80 | 3 | 4 | 2 + 14 | 7 | 73 | 9 | They are the restarted nodes |
+| Erased disk | 0.7 | 0 / 0 / 3 | 72 / 71 / 84 | 104 / 106 / 129 | 60 / 60 / 80 | 0 | 4 | 2 + 13 | 7 | 74 | 9 | It is the erased node |
+| Europe cut off | 0 | 0 / 0 / 0 | 71 / 70 | 108 / 107 | 60 / 60 | 0 | 6 | 3 + 15 | 8 | 67 | 5 | No tail |
+| Heal | 0.7 | 0 / 4 / 5 | 71 / 72 / 87 | 95 / 102 | 60 / 60 | 0 | 16 | 4 + 23 | 10 | 48 | 10 | More work: europe's nodes, at 11,000 to 13,000 packets/s |
+| Read back | 19.5 | 20 / 23 / 27 | | | | | 6 | 3 + 16 | 11 | 64 | 1 | The 13th client |
+| `verify` | 0.5 | 9 / 11 / 12 for the rows; 36 in all | | | | | 3 | 2 + 9 | 6 | 82 | 1 | Waiting for the command |
+
+Europe counts as cut off during the heal; its writes failed for 2 s more. Steady reads took 3 ms, with a p99 of 21 / 23 / 16 against a limit of 2, and the nodes used 74 cores. The keys that all regions
+write had a steady p99 of 100 / 100 / 125, and 149 of the failures. During the rollback, the network reported two of west's machines as unresponsive to some of their peers.
+
+| | Second table | Third table |
+| --- | --- | --- |
+| Handshakes after the heal | 68,000 in 20 s | 106,000 in 45 s |
+| Highest median uncertainty of the clock after the heal | 381 ms | **70 ms** |
+| Time servers that the heal replaced | Not examined | 0 |
+| Failed writes outside europe in the cut-off and the heal | 8,088 | 0 |
+| Failed writes in the rolls and the finalization | 1,601 | 19 |
+| Packets/s of the busiest node in east's power loss | 5,000 from 8 to 26 s | 4,900 in the whole phase |
+
+### What stands in the way of the missed targets
+
+| Miss | Obstacle | Measurement |
+| --- | --- | --- |
+| Failed writes | The client uses a silent node until its timeout of 20 s, and can send all three attempts to such nodes. No node sees those writes. | About 980 of the 1,035 ended with the client's timeout, at an even rate that stopped after exactly 20 s. If the ten nodes hold 30 of 256 shards, chance predicts 350 per power loss; east had 356, and 335 reads. West had 623 and 453 reads, and its excess was not traced. The other failures are 0.0001%. |
+| East's p99 in the power loss | Just over 1% of its writes also send the second attempt to a silent node, so the p99 is a third attempt, after 400 ms. That attempt still takes two round trips. | The p99 of most seconds was 563 ms, or 400 + 2 × 80. It fell to 125 ms when the clients closed those connections. |
+| West's p99 in the power loss of the upgrade | The same with its round trip of 140 ms. In the first 2 s, its time servers were gone too. | 686 ms in each second, or 400 + 2 × 140, after 1,745 and 1,425 in the first two. |
+| West's and europe's p99 in east's power loss | All three time servers of east failed. Until they are replaced, a majority spans the 140 ms link. | For 5 s the median uncertainty was 144 ms, and their p99 300 to 740. Afterwards it was 155, against a limit of 140. |
+| The p99 in the restarts and east's in the rolls | Not established. While a node restarts, its requests go through random nodes, which must first connect to the other replicas. | The slow seconds follow each restart: 425 and 333 ms in west, beside 2,600 handshakes per second. The upgrade had 265,000 handshakes. In east's restart the 13th client was also slow, with a p99 of 330 to 370 in all regions. |
+
+No starved machine met the cut-off this time, so [K832](bugs/K832-slow-replica-fails-writes-in-partition.md) is not refuted. In each power loss one sample showed a node without a clock, and no write of east's or west's clients ended with that error.
+A timeout hides the errors of a write's other attempts, though: 139 writes failed in the first second of west's power loss, against about 25 in later ones.
+During the cut-off, three changes of europe's time servers were prepared for members that were cut off too, and then cancelled.
+
+### The peak in this run
+
+Uniform updates without retries from the 12 clients, 8 s at each rate, with every record read back.
+
+| Offered | Successful writes/s | Failed writes/s | Cores of all nodes | µs per write | Late checks/s | Searches/s | p99 of the clients, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,400,000 | 2,400,000 | 2,100 | 241 | 101 | 936,000 | 11,000 | 570 to 1,380 |
+| 4,000,000 | 3,990,000 | 3,200 | 300 | 75 | 1,156,000 | 20,000 | 740 to 1,400 |
+| 5,520,000 | 5,170,000 | 27,000 | 337 | 65 | 1,146,000 | 34,000 | 770 to 2,590 |
+| 7,200,000 | **6,130,000** | 39,000 | 340 | 55 | 1,016,000 | 20,000 | 580 to over 3,200 |
+
+The second run reached 4,420,000 at 118 µs. At the two highest rates the clients fell up to 2.8 s behind their schedules, and the median node used 1.1 cores, so the nodes' peak is higher. Seven nodes
+failed over 1,000 requests; the five worst had 1.0 to 1.8 cores stolen. At the lower rates all failures were late writes. Why so many writes were late there was not traced, and no smaller cluster ran this commit.
+
+## What stood in the way after the second table
 
 | Obstacle | Measurement |
 | --- | --- |

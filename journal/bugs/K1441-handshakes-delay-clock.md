@@ -15,6 +15,7 @@ The acceptor ran on the clock's thread. It begins 16 handshakes per iteration, s
 ## Fix
 
 The acceptor has its own thread. [The measurements and the other options](../full-size.md#handshakes) are in the journal.
+In [the next run on 300 machines](../where-time-goes.md#third-table), which had less stolen CPU time, the uncertainty reached 70 ms.
 
 ## Cost
 

@@ -18,3 +18,5 @@ were `Unavailable`, mostly in one period of 10 s. That was not traced. A timetab
 In [a later run](../where-time-goes.md#second-table), 1,601 of 31 million failed. In the two worst periods of 10 s, the nodes with the most failures ran release 0.5 and
 had 2.5 to 3.0 of their four cores stolen, and other nodes of 0.5 sent up to 22,000 packets/s. A format 4 cluster needs 140 ms for a write, so
 little delay makes a driver speculate after 200 ms. Release 0.6 cannot change what 0.5 does. Whether the rest has a fix is not established.
+
+In [the upgrade from 0.6](../where-time-goes.md#third-table), 19 of 31 million failed. Each second's example was a write that was refused as late.
