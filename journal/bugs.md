@@ -628,6 +628,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1410](bugs/K1410-stop-of-one-round-trip-behind-slow-write.md) | A stop of the hardware clock for about one round trip can misorder a slow write | open | `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites` |
 | [K1470](bugs/K1470-python-discards-granted-table.md) | After a `GRANT`, the Python driver discards a table of the keyspace | fixed | `tests/regression/cql/test_schema_listings.py::test_driver_learns_of_objects_that_precede_the_grant` |
 | [K1480](bugs/K1480-repeated-condition-follows-its-successor.md) | A refuted conditional write is evaluated again after a later one of its connection | fixed | `PendingWritesTest.FencedWriteIsNotReturnedIfItsRefutationMayPrecedeASuccessor` |
+| [K1481](bugs/K1481-index-beside-tied-prepend.md) | Two attempts of an update by index change different elements beside a prepend with their timestamp | partly fixed | `DelayedStatementTest.UpdateByIndexDoesNotIgnorePrependWithItsTimestampOnAnotherNode` |
 | [K1400](bugs/K1400-backdated-batch-counts-as-successor.md) | A batch with a backdated deletion counts as the successor of a late delete | fixed | `SuccessorWatchesTest.BatchWithABackdatedDeletionIsNoSuccessor` |
 | [K1401](bugs/K1401-watches-saturate-replicas.md) | Watches of large late writes saturate both remaining replicas | fixed | `SuccessorWatchesTest.LargeWatchEndsAfterAFewPartialOverwrites` |
 | [K1450](bugs/K1450-expired-retry-is-searched.md) | A retry waits for its search past its deadline, and is then searched | fixed | `SearchQueueTest.RetriesExpireBehindTheFirstAttemptsOfTheirTable` |

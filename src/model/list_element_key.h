@@ -1,6 +1,7 @@
 // The keys of list elements (docs/formats/records.md).
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -32,6 +33,16 @@ inline bool is_added_at(std::string_view element_key, const Version& version) {
   std::string prefix(1, element_key.front());
   append_big_endian(prefix, prefix.front() == 0 ? ~version.clock_micros : version.clock_micros);
   return element_key.starts_with(prefix);
+}
+
+// Returns the version of the request that has added the list element with `element_key`, which is zero if it assigned.
+inline Version decode_addition_version(std::string_view element_key) {
+  ByteReader reader(element_key.substr(std::min<size_t>(1, element_key.size())));
+  const uint64_t mask = element_key.starts_with('\0') ? UINT64_MAX : 0;
+  const Version version{read_big_endian<uint64_t>(reader) ^ mask,
+                        static_cast<uint32_t>(read_big_endian<uint32_t>(reader) ^ mask),
+                        read_big_endian<uint64_t>(reader) ^ mask};
+  return reader.is_ok() && version.clock_micros != 0 ? version : Version{};
 }
 
 inline bool is_prepended_after(std::string_view element_key, const Version& version) {

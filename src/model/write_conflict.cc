@@ -56,16 +56,6 @@ auto find_equal_cells(Cells& sorted_cells, const Cell& stored, bool (*is_before)
   return std::span(first, last);
 }
 
-// Returns the version of the request that has added the list element with `element_key`, which is zero if it assigned.
-Version decode_addition_version(std::string_view element_key) {
-  ByteReader reader(element_key.substr(std::min<size_t>(1, element_key.size())));
-  const uint64_t mask = element_key.starts_with('\0') ? UINT64_MAX : 0;
-  const Version version{read_big_endian<uint64_t>(reader) ^ mask,
-                        static_cast<uint32_t>(read_big_endian<uint32_t>(reader) ^ mask),
-                        read_big_endian<uint64_t>(reader) ^ mask};
-  return reader.is_ok() && version.clock_micros != 0 ? version : Version{};
-}
-
 }  // namespace
 
 ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_micros, SendOrder is_sent_later)

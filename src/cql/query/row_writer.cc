@@ -286,7 +286,7 @@ void RowWriter::check_list_index(const PlainWriteVersions& versions, const List&
     return stored.expiry_micros != 0 && stored.expiry_micros <= micros;
   };
   partition_.has_ambiguous_index |=
-      is_assigned_later || is_appended_after(element.key, version) ||
+      is_assigned_later || is_appended_after(element.key, version) || list.has_tied_prepend ||
       std::any_of(list.elements.begin(), list.elements.begin() + static_cast<ptrdiff_t>(index) + 1,
                   std::bind_front(expires_by, versions.max_expiry_micros));
   partition_.changes_near_expiry |= is_update && expires_by(version.clock_micros + kMaxEffectDelay.count(), element);
@@ -355,7 +355,12 @@ RowWriter::List* RowWriter::read_list(const Column& column) {
   RecordReader reader(*record);
   for (Cell cell; reader.read_cell(cell);) {
     if (cell.attribute_id != column.attribute_id) continue;
-    if (partition_.versions && is_prepended_after(cell.element_key, partition_.versions->max_visible)) continue;
+    if (partition_.versions && cell.element_key.starts_with('\0')) {
+      const Version& assigned = partition_.versions->assigned;
+      const Version prepend = decode_addition_version(cell.element_key);
+      list.has_tied_prepend |= prepend.clock_micros == assigned.clock_micros && prepend.writer_id != assigned.writer_id;
+      if (is_prepended_after(cell.element_key, partition_.versions->max_visible)) continue;
+    }
     if (clustering_scales_ != nullptr) take_scales(cell.value);
     stored.push_back({ElementState::kStored, cell.value, cell.element_key, cell.version, cell.expiry_micros});
   }

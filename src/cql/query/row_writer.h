@@ -105,6 +105,8 @@ class RowWriter {
   struct List {
     std::deque<ListElement> elements;
     bool has_stored_elements = false;
+    // Another event loop has prepended with the write's timestamp. Further attempts could order the two differently.
+    bool has_tied_prepend = false;
     std::optional<int64_t> assigned_value_hash;  // Set if the statement assigns the whole list.
   };
 

@@ -157,6 +157,19 @@ TEST_F(DelayedStatementTest, RepeatedUpdateByIndexSparesElementAfterBackdatedPre
   EXPECT_THAT(read_column("l"), ElementsAre(0, 1, 9, 3));
 }
 
+// K1481: the counters of two nodes do not show which of two requests with one timestamp was sent first.
+TEST_F(DelayedStatementTest, UpdateByIndexDoesNotIgnorePrependWithItsTimestampOnAnotherNode) {
+  for (const auto& [prepend_node, update_node] : {std::pair(kEast, kWest), std::pair(kWest, kEast)}) {
+    execute_statement("UPDATE {table} SET l = [1] WHERE {row}");
+    simulator_.run_for(1s);
+    start_call(prepend_node, make_request("UPDATE {table} SET l = [0] + l WHERE {row}"));
+    const Call& update = start_call(update_node, make_request("UPDATE {table} SET l[0] = 9 WHERE {row}"));
+    wait_for_calls();
+    EXPECT_EQ(update.get_outcome(), Outcome::kRefused) << update.describe_call();
+    EXPECT_THAT(read_column("l"), ElementsAre(0, 1));
+  }
+}
+
 class BackdatedDeletionTest : public DelayedStatementTest, public testing::WithParamInterface<const char*> {};
 
 INSTANTIATE_TEST_SUITE_P(Statements, BackdatedDeletionTest,
