@@ -18,6 +18,9 @@ PAUSE_SECONDS = 0.3
 MAX_TRIAL_COUNT = 10
 UNAVAILABLE = 0x1000
 OVERLOADED = 0x1001
+DEADLINE_MESSAGE = "did not confirm the write in time"
+REFUSAL_MESSAGE = "It was not executed"
+TRIAL_KEY_COUNT = 8
 
 
 @pytest.fixture(scope="module")
@@ -37,8 +40,12 @@ def pause_node(cluster: LocalCluster) -> Iterator[None]:
         cluster.resume_nodes(PAUSED_INDEX)
 
 
+def is_shed(outcome: object) -> bool:
+    return getattr(outcome, "code", None) in (UNAVAILABLE, OVERLOADED)
+
+
 def is_any_shed(outcomes: list[object]) -> bool:
-    return any(getattr(outcome, "code", None) in (UNAVAILABLE, OVERLOADED) for outcome in outcomes)
+    return any(is_shed(outcome) for outcome in outcomes)
 
 
 def execute_after_pause(cluster: LocalCluster, *templates: str) -> tuple[int, list[object]]:
@@ -124,6 +131,10 @@ def test_bulk_load_of_several_connections_succeeds(shared_cluster: LocalCluster)
             outcomes = [get_outcome(write) for write in writes]
         if not is_any_shed(outcomes):
             break
+        # The stall that sheds some writes can make others miss their deadline. It justifies no other error.
+        errors = [outcome for outcome in outcomes if outcome != ACKNOWLEDGED and not is_shed(outcome)]
+        unexpected_errors = [error for error in errors if DEADLINE_MESSAGE not in str(error)]
+        check_promise(unexpected_errors, [], f"the errors beside the shed writes of partition {key}")
         time.sleep(1)
     check_promise(outcomes, [ACKNOWLEDGED] * len(writes), "the outcomes")
 
@@ -154,23 +165,18 @@ def test_list_write_does_not_undo_later_removal(
     check_promise(rows, [([1],)], "P9.1: the list after the removal")
 
 
-@pytest.mark.parametrize(
-    ("first_key", "delete_index", "is_delete_stamped"),
-    [(100, PAUSED_INDEX, False), (200, 1, False), (300, PAUSED_INDEX, True)],
-)
-def test_insert_does_not_undo_later_delete_that_waited_too(
-    shared_cluster: LocalCluster, first_key: int, delete_index: int, is_delete_stamped: bool
-) -> None:
-    """K1307. The request behind the INSERT arrives last, so the INSERT has the higher version."""
-    keys = range(first_key, first_key + 8)
+def delete_behind_inserts(
+    cluster: LocalCluster, keys: range, delete_index: int, is_delete_stamped: bool
+) -> list[tuple[object, object]]:
+    """Sends an INSERT and, 0.2 s later, a DELETE of each key to paused nodes. Returns both outcomes for each key."""
     paused_indexes = {PAUSED_INDEX, delete_index}
     for index in paused_indexes:
-        run_statement(shared_cluster, index, make_insert(-1, "other"))
+        run_statement(cluster, index, make_insert(-1, "other"))
     with (
-        StampedClient(shared_cluster.nodes[PAUSED_INDEX]) as insert_client,
-        StampedClient(shared_cluster.nodes[delete_index]) as delete_client,
+        StampedClient(cluster.nodes[PAUSED_INDEX]) as insert_client,
+        StampedClient(cluster.nodes[delete_index]) as delete_client,
     ):
-        shared_cluster.pause_nodes(*paused_indexes)
+        cluster.pause_nodes(*paused_indexes)
         try:
             inserts = send_unstamped(insert_client, *(make_insert(key, "deleted") for key in keys))
             time.sleep(0.2)
@@ -183,8 +189,35 @@ def test_insert_does_not_undo_later_delete_that_waited_too(
                 send_unstamped(client, make_select(-1))
             time.sleep(0.1)
         finally:
-            shared_cluster.resume_nodes(*paused_indexes)
-        outcomes = [(get_outcome(insert), get_outcome(delete)) for insert, delete in zip(inserts, deletes, strict=True)]
-    for key, (_, delete_outcome) in zip(keys, outcomes, strict=True):
-        if delete_outcome == ACKNOWLEDGED:
-            check_promise(run_statement(shared_cluster, 0, make_select(key)), [], f"P9.1: the deleted row {key}")
+            cluster.resume_nodes(*paused_indexes)
+        return [(get_outcome(insert), get_outcome(delete)) for insert, delete in zip(inserts, deletes, strict=True)]
+
+
+@pytest.mark.parametrize(
+    ("first_key", "delete_index", "is_delete_stamped"),
+    [(100, PAUSED_INDEX, False), (200, 1, False), (300, PAUSED_INDEX, True)],
+)
+def test_insert_does_not_undo_later_delete_that_waited_too(
+    shared_cluster: LocalCluster, first_key: int, delete_index: int, is_delete_stamped: bool
+) -> None:
+    """K1307. The request behind the INSERT arrives last, so the INSERT has the higher version.
+
+    The DELETE must win, or be refused without effect. A trial in which no key has either outcome, as after shedding,
+    is repeated with new keys.
+    """
+    for trial_index in range(MAX_TRIAL_COUNT):
+        trial_key = first_key + trial_index * TRIAL_KEY_COUNT
+        keys = range(trial_key, trial_key + TRIAL_KEY_COUNT)
+        outcomes = delete_behind_inserts(shared_cluster, keys, delete_index, is_delete_stamped)
+        expected_rows: dict[int, list[tuple[str]]] = {}
+        for key, (insert_outcome, delete_outcome) in zip(keys, outcomes, strict=True):
+            if delete_outcome == ACKNOWLEDGED:
+                expected_rows[key] = []
+            elif insert_outcome == ACKNOWLEDGED and REFUSAL_MESSAGE in str(delete_outcome):
+                expected_rows[key] = [("deleted",)]
+        if expected_rows:
+            rows = {key: run_statement(shared_cluster, 0, make_select(key)) for key in expected_rows}
+            check_promise(rows, expected_rows, "P9.1: the rows after acknowledged and refused DELETEs")
+            return
+        time.sleep(1)
+    raise AssertionError(f"no key has a definite result in {MAX_TRIAL_COUNT} trials; the last outcomes: {outcomes}")
