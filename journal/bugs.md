@@ -647,3 +647,5 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1465](bugs/K1465-claim-without-effect-refuses-writes.md) | The claim of a write without effect refuses other writes | open | `UncertainArrivalTest.WriteSucceedsAfterRefutedConditionalWrite` |
 | [K1466](bugs/K1466-old-acceptor-grants-conflicting-claims.md) | K1306 and K1307 remain while a replica runs release 0.6 | open | `tests/upgrade/test_claim_releases.py` |
 | [K1467](bugs/K1467-unstamped-list-write-follows-later-one.md) | A list write without a timestamp takes effect after a later one | open | `UncertainArrivalTest.RemovalPrecedesLaterUpdateByIndex`, `UncertainArrivalTest.ConditionalAppendPrecedesLaterAppend` |
+| [K1474](bugs/K1474-node-stamps-before-connecting.md) | The first call of a Node.js client gets `WriteTimeout` beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py` |
+| [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | open | none |

@@ -304,6 +304,26 @@ the expiry that its timestamp gives. After a power loss of all nodes, with one w
 with a print of both showed. So that client's clock was 0.24 s ahead of the cluster time, and the cell had lived for 0.4 s of it. [Expiry follows the cluster time](../docs/clock.md),
 whereas `Promises::may_be_live` compares true times and allows no such lag. The model is unchanged, so another seed can fail in this way. This one has had another history since.
 
+### Tests of the speed work
+
+A tester (a model) read the tests that changed from `58b5a868` to `d38455e2`, and found no file less strict than at `58b5a868`. It ran the new Python regression and driver tests without their fixes, and only read the C++ tests.
+Two new tests in `test_uncertain_arrival.py` were weak. Another model changed them, and nobody has reviewed that.
+
+| Test | What was weak | Outcome |
+| --- | --- | --- |
+| `test_bulk_load_of_several_connections_succeeds` | Since `18277076`, one shed write discarded all 80 outcomes of a trial, including a wrong `WriteTimeout`. | **Fixed.** Beside shed writes, only a missed deadline is tolerated. The last trial must still acknowledge all writes. An `Overloaded` from evicted claims still counts as shedding. |
+| `test_insert_does_not_undo_later_delete_that_waited_too` | It asserted nothing if no `DELETE` was acknowledged. With both writes unstamped in one node, that held in 195 of 196 trials: the `INSERT` claims first. | **Fixed.** Requiring an acknowledged `DELETE` would therefore fail. Instead, the row must be absent after an acknowledged one, and present after a refused one beside an acknowledged `INSERT`. At least one key must have either result. All three cases fail on the binary from before the fix of K1307. |
+
+The tester's other remarks stand: `test_list_write_does_not_undo_later_removal` passes if its write is shed, no test checks the timestamp of `eachRow`, and none covers K1480's empty refutation of large rows.
+For [K1474](bugs/K1474-node-stamps-before-connecting.md), the Node.js client's check of the shared generator now uses the connected client, with the same assertion.
+
+That second model also read the two files that changed from `d38455e2` to `975f0154`, without running them.
+
+| Test | Verdict |
+| --- | --- |
+| `WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim` | **As strict for K1460, but it covers another schedule.** The second node's pause starts 200 ms later and ends at the same time, 900 ms. The blocked link, both writes, the second's wait of 700 ms and the predicate are unchanged, and as a strict expected failure it must still show the lost write. By its comment, the longer pause makes the write reserve its cells, and a reservation now meets the claim. No test asserts that the old schedule is now right; it should be added as a passing case. |
+| The rest of `delayed_statement_test.cc`, and `claim_table_test.cc` | Additions only, and each can fail: the loops that skip refused writes require 11 and 8 acknowledgements. `IndexFindsEveryConflict` compares with `ConflictDetector`, so it checks the index and not the rules of conflict. |
+
 ### Promises of release 0.7
 
 | Line of `docs/guarantees.md` | Change | Verdict | Restoring change |

@@ -80,6 +80,10 @@ The failures that were recorded, in earlier runs, were late writes that conflict
 
 - While writes are slow, a node sends up to 67 more polls per second, and at most one per slow write. The first slow writes still wait for a regular poll.
 - A prepared write that edits a list, reaches several partitions or has to wait is evaluated once more. Only requests up to 4 KiB try the short path.
+- Saturated closed-loop runs get more `WriteTimeout`s of late conflicting writes: 9 to 115 per run in eight runs at `d3bccd52`, against 0 to 4 in seven runs before this speed work.
+  A tester (a model) ran three nodes with one loop each on three or four cores of a busy machine. With uniform keys it saw none, and with `timely_age_ms = 200` two.
+  The load generator held about 49,000 and 84,000 stamped requests for over 30 ms in two instrumented runs, and none against the earlier binary. Such a write of a hot key is refused without effect (ORDER.3).
+  **Why the generator stalls more is not established**, nor which change causes it. No TCP window was full during the updates.
 
 ## What stands in the way
 

@@ -19,6 +19,9 @@ was fenced before its verdict was looked up. The coordinator took that for a wri
 A write that may have a verdict, and has a successor, is never evaluated again. That rule held for a retired id, and now also holds for a fenced or too large read.
 A proposer reports every unconfirmed refutation, a large one without its rows. The seed passes with only this change.
 
+Seed 3332719405 shows the same symptom on `58b5a868`: beside an `ALTER TABLE`, a conditional `DELETE` is refuted with the value of its connection's later `UPDATE`.
+With only this fix applied to that commit, the `DELETE` gets `Overloaded` and the seed passes. It also passes on `975f0154`, but with another history.
+
 ## Cost
 
 Such a write gets `Overloaded` without effect.

@@ -4,7 +4,7 @@
 const assert = require('assert');
 const { types } = require('cassandra-driver');
 const readline = require('readline');
-const { createClient, executeIdempotent } = require('./recommended_settings');
+const { connectClient, executeIdempotent } = require('./recommended_settings');
 
 const QUORUM = { consistency: types.consistencies.quorum };
 
@@ -54,20 +54,22 @@ async function executeCommand(client, command, values, text) {
 }
 
 // K1236: all calls must use the generator of the client's policy.
-function checkSharedGenerator() {
-  const client = createClient({ contactPoints: ['127.0.0.1'] });
+function checkSharedGenerator(client) {
   client.options.policies.timestampGeneration.next = () => 1;
   client._execute = (text, values, options) => options.getTimestamp();
   assert.strictEqual(executeIdempotent(client, '', []), 1);
+  delete client._execute;
   delete client.options.policies.timestampGeneration.next;
 }
 
 async function executeCommands(host, port) {
-  const client = createClient({
+  const client = await connectClient({
     contactPoints: [host],
     protocolOptions: { port: Number(port) },
     socketOptions: { connectTimeout: 60000, readTimeout: 60000 },
   });
+  assert(client.connected, 'K1474: connectClient returned a client that is not connected');
+  checkSharedGenerator(client);
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const [command, key, ...words] = line.split(' ');
     console.log(await executeCommand(client, command, [Number(key)], words.join(' ')).catch((error) => `error ${error}`));
@@ -75,5 +77,4 @@ async function executeCommands(host, port) {
   await client.shutdown();
 }
 
-checkSharedGenerator();
 executeCommands(...process.argv.slice(2));

@@ -37,8 +37,9 @@ class ProbingPolicy extends policies.loadBalancing.DefaultLoadBalancingPolicy {
   }
 }
 
-function createClient(options) {
-  return new StampingClient({
+// Connects first. A call is stamped before the driver's implicit connect(), which waits 12 s for a paused node.
+async function connectClient(options) {
+  const client = new StampingClient({
     ...options,
     localDataCenter: 'east',
     prepareOnAllHosts: false,
@@ -49,10 +50,12 @@ function createClient(options) {
       timestampGeneration: timestamps, // A second generator would repeat the timestamps of the first.
     },
   });
+  await client.connect();
+  return client;
 }
 
 function executeIdempotent(client, text, values, options) {
   return client.execute(text, values, { ...options, isIdempotent: true });
 }
 
-module.exports = { createClient, executeIdempotent };
+module.exports = { connectClient, executeIdempotent };
