@@ -32,12 +32,17 @@ cluster::LivenessView ServerReplacer::observe_members(const ClockStatus& status)
   const cluster::ClusterRecord& record = environment_.membership.get_record();
   const MonotonicTime now = environment_.scheduler.get_time();
   std::set<NodeId> excluded_ids = status.failed_server_ids;
+  const std::vector<NodeId> server_ids = cluster::list_time_servers(record.time_servers());
+  std::erase_if(failed_server_ids_, [&](NodeId node_id) { return !excluded_ids.contains(node_id); });
   for (const cluster::Member& member : record.members()) {
     const NodeId node_id{member.node_id()};
-    if (!environment_.membership.is_live(node_id) || excluded_ids.contains(node_id)) failure_times_[node_id] = now;
+    const bool is_server = absl::c_binary_search(server_ids, node_id);
+    if (is_server && excluded_ids.contains(node_id)) failed_server_ids_.insert(node_id);
+    // A replaced server is not polled until the next failure, so its entry in `status` is no evidence of an outage.
+    const bool is_failing = excluded_ids.contains(node_id) && (is_server || !failed_server_ids_.contains(node_id));
+    if (!environment_.membership.is_live(node_id) || is_failing) failure_times_[node_id] = now;
   }
   std::erase_if(failure_times_, [now](const auto& entry) { return now > entry.second + kSuccessorRecoveryDelay; });
-  const std::vector<NodeId> server_ids = cluster::list_time_servers(record.time_servers());
   for (const auto& [node_id, failure_time] : failure_times_) {
     if (!absl::c_binary_search(server_ids, node_id)) excluded_ids.insert(node_id);
   }

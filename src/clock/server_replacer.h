@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "catalog/paxos/register_client.h"
 #include "clock/clock_synchronizer.h"
@@ -42,6 +43,7 @@ class ServerReplacer {
 
   ServerReplacerEnvironment environment_;
   std::map<NodeId, MonotonicTime> failure_times_;  // When each member was last seen as failed, if that was recent.
+  std::set<NodeId> failed_server_ids_;             // Reported as failed in every round since they were time servers.
   std::optional<uint64_t> due_epoch_;              // Of the time servers, since due_time_.
   MonotonicTime due_time_;
   EpochPlanner epoch_planner_;

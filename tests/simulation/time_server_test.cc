@@ -19,6 +19,8 @@ constexpr Duration kMaxRedialDelay = milliseconds(2400);
 // Runs the production gossip and ServerReplacer on every node.
 class TimeServerTest : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit TimeServerTest(uint32_t node_count = kNodeCount) : node_count_(node_count) {}
+
   void SetUp() override {
     cluster_.assignments = make_assignments(record_, cluster_.options.shard_count);
     for (const auto& node : cluster_.nodes) {
@@ -52,9 +54,10 @@ class TimeServerTest : public testing::TestWithParam<uint64_t> {
 
   [[nodiscard]] std::vector<NodeId> list_servers() const { return cluster::list_time_servers(record_.time_servers()); }
 
+  const uint32_t node_count_;
   Simulator simulator_{GetParam()};
-  Cluster cluster_{simulator_, {.node_count = kNodeCount, .has_rebalancer = true}};
-  cluster::ClusterRecord record_ = test::make_record(kNodeCount);  // The latest one that any node has stored.
+  Cluster cluster_{simulator_, {.node_count = node_count_, .has_rebalancer = true}};
+  cluster::ClusterRecord record_ = test::make_record(node_count_);  // The latest one that any node has stored.
 };
 
 TEST_P(TimeServerTest, HealedPartitionReplacesNoServerButALaterFailureDoes) {
@@ -75,6 +78,56 @@ TEST_P(TimeServerTest, HealedPartitionReplacesNoServerButALaterFailureDoes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeServerTest, testing::Range<uint64_t>(1, 13));
+
+// With six members per region, the only successors of a region's three servers are their predecessors.
+class RepeatedServerFailureTest : public TimeServerTest {
+ protected:
+  RepeatedServerFailureTest() : TimeServerTest(/*node_count=*/18) {}
+
+  [[nodiscard]] std::vector<NodeId> list_region_servers() const {
+    std::vector<NodeId> server_ids = list_servers();
+    std::erase_if(server_ids, [](NodeId node_id) { return get_region(node_id) != kCutOffRegion; });
+    return server_ids;
+  }
+
+  void set_nodes_isolated(const std::vector<NodeId>& node_ids, bool is_isolated) {
+    for (const NodeId node_id : node_ids) {
+      for (const auto& peer : cluster_.nodes) {
+        if (peer->get_id() == node_id) continue;
+        cluster_.network.set_blocked(node_id, peer->get_id(), is_isolated);
+        cluster_.network.set_blocked(peer->get_id(), node_id, is_isolated);
+      }
+    }
+  }
+
+  // Returns the time until none of `node_ids` is a time server, or 20 s if one remains.
+  Duration wait_for_replacement(const std::vector<NodeId>& node_ids) {
+    constexpr Duration kCheckInterval = milliseconds(100);
+    const auto is_server = [this](NodeId node_id) { return std::ranges::binary_search(list_servers(), node_id); };
+    Duration elapsed_time{};
+    for (; elapsed_time < seconds(20) && std::ranges::any_of(node_ids, is_server); elapsed_time += kCheckInterval) {
+      simulator_.run_for(kCheckInterval);
+    }
+    return elapsed_time;
+  }
+};
+
+// K1493.
+TEST_P(RepeatedServerFailureTest, RecoveredServersReplaceTheirSuccessorsWithoutDelay) {
+  const std::vector<NodeId> former_ids = list_region_servers();
+  set_nodes_isolated(former_ids, true);
+  ASSERT_LT(wait_for_replacement(former_ids), seconds(10));
+  simulator_.run_for(seconds(1));
+  set_nodes_isolated(former_ids, false);
+  simulator_.run_for(seconds(8));
+
+  const std::vector<NodeId> successor_ids = list_region_servers();
+  set_nodes_isolated(successor_ids, true);
+  EXPECT_LT(wait_for_replacement(successor_ids) / milliseconds(1), 8000);
+  EXPECT_EQ(list_region_servers(), former_ids);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedServerFailureTest, testing::Range<uint64_t>(1, 13));
 
 }  // namespace
 }  // namespace tidemark::simulation
