@@ -649,3 +649,5 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1467](bugs/K1467-unstamped-list-write-follows-later-one.md) | A list write without a timestamp takes effect after a later one | open | `UncertainArrivalTest.RemovalPrecedesLaterUpdateByIndex`, `UncertainArrivalTest.ConditionalAppendPrecedesLaterAppend` |
 | [K1474](bugs/K1474-node-stamps-before-connecting.md) | The first call of a Node.js client gets `WriteTimeout` beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py` |
 | [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | open | none |
+| [K1493](bugs/K1493-former-time-servers-stay-excluded.md) | Former time servers stay excluded for 5 s after the next failure | fixed | `RepeatedServerFailureTest.RecoveredServersReplaceTheirSuccessorsWithoutDelay` |
+| [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | open | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
