@@ -6,6 +6,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 ## Goals and measurements
 
 - [Where the time goes](where-time-goes.md)
+- [Release 0.7 at its limits](release-0.7-figures.md)
 - [What grows with the cluster](full-size.md)
 - [The large-cluster scenario on release 0.6](saltmere-scenario.md)
 - [Giving Cassandra a fair run](cassandra-comparison.md)
