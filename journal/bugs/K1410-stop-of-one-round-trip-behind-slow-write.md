@@ -1,6 +1,6 @@
 # K1410: A stop of the hardware clock for about one round trip can misorder a slow write
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a new unit test of the clock's polls. It has not been reproduced on real nodes.
 - **Test:** `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites`
 
@@ -17,8 +17,14 @@ The answer of a time server in the same region is already half the uncertainty b
 
 ## Fix
 
-None yet. The answer would have to be compared with the write's version, and with a link floor that depends on the region of the answering node.
+The comparison of hardware clocks of [K1494](K1494-relay-stop-lowers-child-bounds.md) also shows a node its own stop. If that is longer than the version lead, the node
+drops its samples, and acknowledges no write whose version it assigned before. The answer for which a slow write waits is the one that reveals the stop.
+An answer that is delayed on its way back hides as much of the stop, and then only the earlier check applies.
+
+`ClockTest.ReplicaClocksExposeSuspendedMachine` plants the omission of the replicas' clocks, which the new check made harmless. That case now runs without hardware times
+in the replies, as beside release 0.6, and the correct code runs both with and without them.
 
 ## Cost
 
-None yet.
+After a stop of over 30 ms, the node's writes in flight get `WriteTimeout`, new ones wait for its next poll, and those stamped before that can get `Unavailable`.
+With four of 51 nodes stopped for 100 to 250 ms every second, 1.1% of the ordinary inserts failed, instead of 0.3%.

@@ -1,6 +1,6 @@
 # K1494: A stop of a relay's hardware clock loses late writes on its children
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model), on 51 local nodes. Release 0.6 has it too.
 - **Test:** `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime`, which shows the wrong bound, not the lost write
 
@@ -30,7 +30,15 @@ Unlike in [K1410](K1410-stop-of-one-round-trip-behind-slow-write.md), the coordi
 
 ## Fix
 
-None yet. These options were considered, and none was built:
+Every clock reply carries its sender's hardware time. `StopDetector` compares the offset between the two hardware clocks with that of the replies of the last 2 s.
+Within a region that is precise to a local round trip, whereas the bounds are a WAN round trip wide. A child discards the replies of a relay whose clock has certainly
+fallen behind its own, until the relay's samples from before the stop have expired, and meanwhile polls a time server of its region.
+A poll that waited in the relay hides as much of the stop as it raises the sample's upper bound, so it does no harm.
+
+The tester's script then lost no write in three periods of 14 s; the code before the fix lost writes in the same hour.
+A relay of release 0.6 sends no hardware time, and a child's first poll of a relay has nothing to compare with. Both have only the earlier check.
+
+These options were rejected:
 
 | Option | Objection |
 | --- | --- |
@@ -40,4 +48,4 @@ None yet. These options were considered, and none was built:
 
 ## Cost
 
-None yet.
+Ten bytes per reply, and nine more for a relay. See also [K1410](K1410-stop-of-one-round-trip-behind-slow-write.md).

@@ -11,6 +11,7 @@
 #include "clock/relay_selector.h"
 #include "clock/server_change_tracker.h"
 #include "clock/server_monitor.h"
+#include "clock/stop_detector.h"
 #include "clock/time_server.h"
 #include "clock/translation_tracker.h"
 #include "cluster/racks.h"
@@ -31,7 +32,7 @@ class Synchronizer final : public ClockSynchronizer {
       : environment_(std::move(environment)),
         boot_nonce_(environment_.scheduler.generate_random()),
         boot_time_(environment_.clock.get_hardware_time()),
-        time_server_(environment_, file_, boot_nonce_) {
+        time_server_(environment_, file_) {
     environment_.clock.set_previous_limit(file_.reading_limit);
     file_.persist_values([] {});  // Only the first write needs free space.
     update_servers(record);
@@ -71,8 +72,10 @@ class Synchronizer final : public ClockSynchronizer {
     if (environment_.clock.is_contradicted()) {
       for (auto& [node_id, samples] : samples_) samples.clear_samples();
       relayed_samples_.clear_samples();
+      stop_detector_.clear_replies();
       environment_.clock.revoke_bounds();
     }
+    stop_detector_.remove_expired_replies(now);
     ClockMessage message;
     ClockRequest& request = *message.mutable_request();
     request.set_origin_time(now.time_since_epoch().count());
@@ -124,11 +127,18 @@ class Synchronizer final : public ClockSynchronizer {
       return send_message(sender_id, answer);
     }
     const ClockReply& reply = message.reply();
-    if (reply.request().boot_nonce() == get_confirmation_nonce()) return record_confirmation(reply, now);
-    if (reply.request().boot_nonce() != boot_nonce_) return;
+    const bool is_confirmation = reply.request().boot_nonce() == get_confirmation_nonce();
+    if (!is_confirmation && reply.request().boot_nonce() != boot_nonce_) return;
+    const ClockStops stops = stop_detector_.measure_stops(sender_id, reply, now);
+    if (stops.own_stop > environment_.clock.get_version_lead()) environment_.clock.report_stop();
+    if (is_confirmation) return record_confirmation(reply, now);
+    stop_detector_.record_reply(sender_id, reply, now);
     adopt_servers(reply.time_servers());
     adopt_schedule(reply.schedule());
     if (reply.request().is_relayed()) {
+      relay_selector_.record_reply(sender_id);
+      // The relay's bounds are too low by the length of its stop, until its earlier samples have expired.
+      if (stops.sender_stop > Duration::zero()) return;
       add_relayed_reply(sender_id, reply, now);
     } else if (samples_.contains(sender_id) && reply.wall_micros() != 0) {
       add_direct_reply(sender_id, reply, now);
@@ -352,7 +362,6 @@ class Synchronizer final : public ClockSynchronizer {
   }
 
   void add_relayed_reply(NodeId relay_id, const ClockReply& reply, MonotonicTime now) {
-    relay_selector_.record_reply(relay_id);
     // A stop of this node's hardware clock makes its own bounds too low, so lower ones come from a stop of the relay's.
     if (relayed_samples_.is_below_bounds(reply, now)) return;
     relayed_samples_.add_reply(reply, now);
@@ -420,6 +429,8 @@ class Synchronizer final : public ClockSynchronizer {
       if (region) *reply.mutable_link_report() = link_tracker_.make_report(*region);
     }
     *reply.mutable_request() = request;
+    reply.set_boot_nonce(boot_nonce_);
+    reply.set_hardware_time(now.time_since_epoch().count());
     reply.set_durable_epoch(durable_epoch_);
     if (request.epoch() < servers_.epoch()) *reply.mutable_time_servers() = servers_;
     reply.set_durable_schedule_revision(durable_schedule_revision_);
@@ -509,6 +520,7 @@ class Synchronizer final : public ClockSynchronizer {
   std::map<NodeId, ClockSamples> samples_;  // One element for each current or next time server.
   RelaySelector relay_selector_;
   ClockSamples relayed_samples_;
+  StopDetector stop_detector_;
   TranslationTracker translation_tracker_;
   LinkTracker link_tracker_{environment_.link_settings};
   std::map<NodeId, RegionIndex> regions_;  // Of all members.

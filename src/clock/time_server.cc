@@ -36,10 +36,9 @@ int64_t compute_slew_ppm(ClockMicros time, ClockMicros target_time, int64_t max_
 
 }  // namespace
 
-TimeServer::TimeServer(ClockEnvironment& environment, ClockFile& file, uint64_t boot_nonce)
+TimeServer::TimeServer(ClockEnvironment& environment, ClockFile& file)
     : environment_(environment),
       file_(file),
-      boot_nonce_(boot_nonce),
       stop_time_(environment.clock.get_hardware_time()),
       ceiling_(file.ceiling),
       floor_(ceiling_) {}
@@ -69,7 +68,6 @@ ClockReply TimeServer::answer_request(const ClockRequest& request, MonotonicTime
   reply.set_ceiling_micros(ceiling_);
   reply.set_wall_micros(environment_.read_wall_time());
   reply.set_is_founder(founder_nonces_.contains(request.boot_nonce()));
-  reply.set_boot_nonce(boot_nonce_);
   return reply;
 }
 

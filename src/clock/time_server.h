@@ -19,8 +19,8 @@ namespace tidemark::clock {
 // - A boot grants its first lease after those of the previous boot have expired, and above the previous ceiling.
 class TimeServer {
  public:
-  // The references must outlive the server. `boot_nonce` is random.
-  TimeServer(ClockEnvironment& environment, ClockFile& file, uint64_t boot_nonce);
+  // The references must outlive the server.
+  TimeServer(ClockEnvironment& environment, ClockFile& file);
 
   ClockReply answer_request(const ClockRequest& request, MonotonicTime now);
 
@@ -58,7 +58,6 @@ class TimeServer {
 
   ClockEnvironment& environment_;
   ClockFile& file_;
-  const uint64_t boot_nonce_;
   MonotonicTime stop_time_;  // No lease has been granted between this time and the start of the clock.
   ClockMicros ceiling_ = 0;  // Durable. Zero if this disk has never served time.
   bool is_persisting_ = false;

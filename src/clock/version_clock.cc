@@ -122,6 +122,11 @@ ClockReference VersionClock::read_reference() const {
   return reference;
 }
 
+void VersionClock::report_stop() {
+  report_contradiction();
+  stop_report_time_.store(get_hardware_time());
+}
+
 void VersionClock::report_slow_write() {
   if (confirmation_credit_.load(std::memory_order_relaxed) < kMaxConfirmationCredit) ++confirmation_credit_;
 }
@@ -344,6 +349,8 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
   if (replica_clock_micros > max_micros) clock_.report_slow_write();
   const bool awaits_poll = (assigned.is_suspect || replica_clock_micros > max_micros) &&
                            !clock_.is_upper_bound_confirmed(assigned.assignment_time, max_micros);
+  // After the confirmation, since the answer that confirms the bound may also be the one that reveals a stop.
+  if (assigned.assignment_time <= clock_.get_stop_report_time()) return std::nullopt;
   if (awaits_poll && now - assigned.assignment_time > kMaxWriteAge) return std::nullopt;
   assigned.is_suspect = assigned.awaits_new_samples || awaits_poll;
   if (!assigned.is_suspect) {

@@ -75,6 +75,11 @@ class VersionClock {
   void report_contradiction() { is_contradicted_.store(true, std::memory_order_relaxed); }
   [[nodiscard]] bool is_contradicted() const { return is_contradicted_.load(std::memory_order_relaxed); }
 
+  // For the synchronizer only: the hardware clock has stopped for longer than the version lead. That contradicts the
+  // bounds, and no version that was assigned until get_stop_report_time is acknowledged.
+  void report_stop();
+  [[nodiscard]] MonotonicTime get_stop_report_time() const { return stop_report_time_.load(); }
+
   // Reports that a version is needed, so that the synchronizer keeps the bounds tight.
   void report_use() {
     if (!is_used_.load(std::memory_order_relaxed)) is_used_.store(true, std::memory_order_relaxed);
@@ -128,6 +133,7 @@ class VersionClock {
   bool has_started_reading_ = false;
   ClockMicros previous_limit_ = 0;
   std::atomic<MonotonicTime> continuity_start_;
+  std::atomic<MonotonicTime> stop_report_time_ = MonotonicTime::min();
   std::atomic<MonotonicTime> last_poll_time_;
   std::atomic<int64_t> last_poll_offset_micros_ = 0;  // Its lowest answer minus last_poll_time_.
   std::atomic<int64_t> offset_before_gap_micros_ = 0;

@@ -46,8 +46,14 @@ class ClockCluster::Node final : public Transport {
     ++cluster_.machines[index].sent_message_count;
     const bool is_remote = (to_underlying(route.node_id) - 1) % kReplicaCount != index % kReplicaCount;
     if (is_remote && cluster_.machines[index].loses_remote_polls) return true;
+    std::string bytes(message);
+    if (ClockMessage parsed;
+        cluster_.options_.omits_hardware_times && parsed.ParseFromString(bytes) && parsed.has_reply()) {
+      parsed.mutable_reply()->clear_hardware_time();
+      bytes = parsed.SerializeAsString();
+    }
     cluster_.send_task(index, to_underlying(route.node_id) - 1,
-                       [sender_id = NodeId(index + 1), bytes = std::string(message)](Node& receiver) {
+                       [sender_id = NodeId(index + 1), bytes = std::move(bytes)](Node& receiver) {
                          receiver.synchronizer->handle_message(sender_id, bytes);
                        });
     return true;

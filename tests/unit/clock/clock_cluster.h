@@ -30,6 +30,7 @@ struct ClockClusterOptions {
   PlantedBug planted_bug = PlantedBug::kNone;
   bool has_epochs = false;                            // The time servers plan a timestamp schedule, as from format 5.
   std::array<int, 3> round_trips_ms = {60, 80, 140};  // Between regions 0 and 1, 0 and 2, and 1 and 2.
+  bool omits_hardware_times = false;                  // Replies lack them, as those of release 0.6 do.
 };
 
 // Version clocks in virtual time, with a model of writes that checks P6 and that no reading decreases.

@@ -319,11 +319,14 @@ TEST(ClockTest, CheckerDetectsMissingAcknowledgementDelay) {
 TEST(ClockTest, CheckerDetectsMissingCeiling) { EXPECT_TRUE(has_failing_seed(PlantedBug::kNoCeiling)); }
 
 TEST(ClockTest, ReplicaClocksExposeSuspendedMachine) {
-  for (const PlantedBug planted_bug : {PlantedBug::kNone, PlantedBug::kNoReplicaClock}) {
+  for (const auto& [planted_bug, omits_hardware_times] :
+       {std::pair{PlantedBug::kNone, false}, {PlantedBug::kNone, true}, {PlantedBug::kNoReplicaClock, true}}) {
     size_t violation_count = 0;
     for (uint64_t seed = 0; seed < 12; ++seed) {
-      ClockCluster cluster(
-          seed, {.node_count = seed < 6 ? 3U : 12U, .has_wan_delay = seed % 2 == 0, .planted_bug = planted_bug});
+      ClockCluster cluster(seed, {.node_count = seed < 6 ? 3U : 12U,
+                                  .has_wan_delay = seed % 2 == 0,
+                                  .planted_bug = planted_bug,
+                                  .omits_hardware_times = omits_hardware_times});
       start_and_settle(cluster);
       const size_t index = cluster.machines.size() - 1 - seed % 3;
       // What is sent to a suspended machine is lost, so nothing but the replicas' clocks warns it.

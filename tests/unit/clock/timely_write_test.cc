@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "clock_cluster.h"
-#include "support/open_bugs.h"
 
 namespace tidemark::clock {
 namespace {
@@ -149,7 +148,7 @@ TEST(TimelyWriteTest, PollsRevealStopOfOneRoundTripBehindSlowWrites) {
   size_t violation_count = 0;
   for (uint64_t seed = 0; seed < 36; ++seed)
     violation_count += run_stop_behind_slow_writes(seed, /*has_wan_delay=*/true, 68ms).order_violation_count;
-  test::expect_open_bug("K1410", violation_count == 0);
+  EXPECT_EQ(violation_count, 0);
 }
 
 TEST(TimelyWriteTest, SuspensionOfTimeServerKeepsTheFloor) {
