@@ -625,7 +625,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md) | A delayed write loses to an earlier one without a timestamp at an origin that lacks its claim | open | `UncertainArrivalTest.WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim` |
 | [K1440](bugs/K1440-heal-replaces-time-servers.md) | The heal of a partition replaces working time servers | fixed | `tests/simulation/time_server_test.cc` |
 | [K1441](bugs/K1441-handshakes-delay-clock.md) | Incoming TLS handshakes delay the clock | fixed | `tests/unit/net/peer_network_test.cc` |
-| [K1410](bugs/K1410-stop-of-one-round-trip-behind-slow-write.md) | A stop of the hardware clock for about one round trip can misorder a slow write | open | `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites` |
+| [K1410](bugs/K1410-stop-of-one-round-trip-behind-slow-write.md) | A stop of the hardware clock for about one round trip can misorder a slow write | fixed | `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites` |
 | [K1470](bugs/K1470-python-discards-granted-table.md) | After a `GRANT`, the Python driver discards a table of the keyspace | fixed | `tests/regression/cql/test_schema_listings.py::test_driver_learns_of_objects_that_precede_the_grant` |
 | [K1480](bugs/K1480-repeated-condition-follows-its-successor.md) | A refuted conditional write is evaluated again after a later one of its connection | fixed | `PendingWritesTest.FencedWriteIsNotReturnedIfItsRefutationMayPrecedeASuccessor` |
 | [K1481](bugs/K1481-index-beside-tied-prepend.md) | Two attempts of an update by index change different elements beside a prepend with their timestamp | partly fixed | `DelayedStatementTest.UpdateByIndexDoesNotIgnorePrependWithItsTimestampOnAnotherNode` |
@@ -650,4 +650,4 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1474](bugs/K1474-node-stamps-before-connecting.md) | The first call of a Node.js client gets `WriteTimeout` beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py` |
 | [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | open | none |
 | [K1493](bugs/K1493-former-time-servers-stay-excluded.md) | Former time servers stay excluded for 5 s after the next failure | fixed | `RepeatedServerFailureTest.RecoveredServersReplaceTheirSuccessorsWithoutDelay` |
-| [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | open | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
+| [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | fixed | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
