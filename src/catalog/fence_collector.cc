@@ -17,8 +17,10 @@ namespace {
 
 using replication::Outcome;
 
-// Each removal is one write per shard.
-constexpr size_t kMaxConcurrentRemovalCount = 4;
+// Each removal is one write per shard. Their concurrency grows with the backlog, so that it keeps up with the drops.
+constexpr size_t kMinConcurrentRemovalCount = 4;
+constexpr size_t kMaxConcurrentRemovalCount = 64;
+constexpr size_t kRowsPerConcurrentRemoval = 256;
 constexpr size_t kMaxConcurrentShardCount = 64;
 constexpr Duration kRemovalInterval = std::chrono::milliseconds(50);
 
@@ -129,7 +131,9 @@ void FenceCollector::remove_rows() {
               });
         });
   };
-  run_steps(rows_.size(), kMaxConcurrentRemovalCount, remove_everywhere, [this](const absl::Status& status) {
+  const size_t concurrency =
+      std::clamp(rows_.size() / kRowsPerConcurrentRemoval, kMinConcurrentRemovalCount, kMaxConcurrentRemovalCount);
+  run_steps(rows_.size(), concurrency, remove_everywhere, [this](const absl::Status& status) {
     if (status.ok())
       spdlog::info("removed fences and floors of dropped tables from all shards: count={}", rows_.size());
     finish_pass();

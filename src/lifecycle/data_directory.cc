@@ -15,6 +15,7 @@
 #include "base/status_macros.h"
 #include "lifecycle/directory_layout.h"
 #include "lifecycle/directory_lock.h"
+#include "lifecycle/entry_collection.h"
 #include "lifecycle/stamp_writer.h"
 #include "lifecycle/state_file_writer.h"
 #include "lifecycle/store_check.h"
@@ -30,6 +31,7 @@ constexpr std::chrono::seconds kJournalSyncInterval{1};
 constexpr std::chrono::seconds kOpenRetryInterval{1};
 // Keeps the search for unexplained data away from log replay and catch-up.
 constexpr std::chrono::seconds kReconciliationDelay{10};
+constexpr std::chrono::seconds kCollectionInterval{15};
 
 absl::Status create_missing_directories(const std::filesystem::path& path) {
   std::error_code error;
@@ -90,6 +92,7 @@ class DataDirectoryImpl final : public DataDirectory {
     for (size_t index = 0; index < loops_.size(); ++index) {
       loops_[index].post_task([this, index] { recover_stores(index); });
     }
+    schedule_collection();
   }
 
   Log& get_log(size_t loop_index) override { return log_->get_handle(loop_index); }
@@ -258,6 +261,17 @@ class DataDirectoryImpl final : public DataDirectory {
                                 if (report.ok() && ++reconciled_loop_count_ == loops_.size())
                                   journal_->record_restoration();
                               });
+    });
+  }
+
+  void schedule_collection() {
+    std::vector<CollectedLoop> loops;
+    for (size_t index = 0; index < loops_.size(); ++index)
+      loops.push_back({*stores_[index], list_loop_shards(index, loops_.size()), loops_[index].post_task});
+    loops_.front().post_task([this, loops = std::move(loops)] {
+      loops_.front().scheduler.schedule_task(kCollectionInterval, [this, loops] {
+        collect_journal_entries(*journal_, loops, [this] { schedule_collection(); });
+      });
     });
   }
 

@@ -36,6 +36,12 @@ bool JournaledStore::is_store_dropped(ShardId shard_id, const StoreName& store_n
   return (state.drop_intent_shards | state.reclaimed_shards)[to_underlying(shard_id)];
 }
 
+void JournaledStore::evict_cached_stores(const std::vector<StoreName>& store_names) {
+  for (const StoreName& store_name : store_names) {
+    if (StoreName& slot = get_cache_slot(store_name); slot == store_name) slot = {};
+  }
+}
+
 ApplyResult JournaledStore::apply_mutation(ShardId shard_id, std::string_view mutation) {
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
   if (header && is_system_store(header->store_name)) {
@@ -71,7 +77,13 @@ void JournaledStore::import_chunk(ShardId shard_id, std::string data, Callback<a
 void JournaledStore::stage_chunk(ShardId shard_id, ImportId import_id, std::string data,
                                  Callback<absl::Status> on_done) {
   on_done = journal_chunk(shard_id, data, std::move(on_done));
+  staged_import_ids_.insert(import_id);
   store_.stage_chunk(shard_id, import_id, std::move(data), std::move(on_done));
+}
+
+void JournaledStore::discard_chunks(ImportId import_id) {
+  staged_import_ids_.erase(import_id);
+  store_.discard_chunks(import_id);
 }
 
 Callback<absl::Status> JournaledStore::journal_chunk(ShardId shard_id, std::string_view data,
@@ -93,6 +105,7 @@ Callback<absl::Status> JournaledStore::journal_chunk(ShardId shard_id, std::stri
 void JournaledStore::clear_shard(ShardId shard_id) {
   notify_observers([&](StoreObserver& observer) { observer.handle_bulk_change(shard_id); });
   journal_.record_shard_removal(shard_id);
+  reclamations_.cancel_shard(shard_id);
   store_.clear_shard(shard_id);
 }
 
@@ -122,9 +135,7 @@ void JournaledStore::finish_creation(const StoreName& store_name) {
 // An intent is recorded only for a fence that two replicas hold, so recovery may apply that fence again.
 void JournaledStore::finish_drop(ShardId shard_id, const StoreName& store_name) {
   store_.apply_mutation(shard_id, make_fence_mutation(store_name));
-  store_.reclaim_store(shard_id, store_name);
-  store_.wait_for_flush(FlushUrgency::kLazy,
-                        [this, shard_id, store_name] { journal_.record_reclaimed(store_name, shard_id); });
+  reclamations_.add_store(shard_id, store_name);
 }
 
 StoreName& JournaledStore::get_cache_slot(const StoreName& store_name) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "lifecycle/lifecycle_journal.h"
+#include "lifecycle/reclamation_queue.h"
 #include "lifecycle/store_observer.h"
 #include "storage/store_handle.h"
 
@@ -28,6 +30,12 @@ class JournaledStore final : public storage::StoreHandle {
   // Whether the journal records the store's drop in the shard, even if damage has since destroyed the fence.
   [[nodiscard]] bool is_store_dropped(ShardId shard_id, const StoreName& store_name) const;
 
+  // Makes the next write of each store call LifecycleJournal::record_create_intent.
+  void evict_cached_stores(const std::vector<StoreName>& store_names);
+
+  // Whether chunks are journaled, but may still be missing from list_stores.
+  [[nodiscard]] bool has_staged_chunks() const { return !staged_import_ids_.empty(); }
+
   // Notifies `observer` for as long as it exists.
   void add_observer(std::weak_ptr<StoreObserver> observer) { observers_.push_back(std::move(observer)); }
 
@@ -35,8 +43,8 @@ class JournaledStore final : public storage::StoreHandle {
   void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
   void clear_shard(ShardId shard_id) override;
   void stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) override;
+  void discard_chunks(ImportId import_id) override;
   void wait_for_flush(FlushUrgency urgency, Task on_flushed) override;
-  // Checks the parts of a batch's intent, since they cannot be refused once the batch has committed.
 
   // The remaining methods only forward.
   bool is_fenced(ShardId shard_id, std::string_view mutation) override { return store_.is_fenced(shard_id, mutation); }
@@ -49,7 +57,6 @@ class JournaledStore final : public storage::StoreHandle {
   void commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) override {
     store_.commit_chunks(shard_id, import_id, std::move(on_done));
   }
-  void discard_chunks(ImportId import_id) override { store_.discard_chunks(import_id); }
   void put_checkpoint(ShardId shard_id, std::string_view checkpoint) override {
     store_.put_checkpoint(shard_id, checkpoint);
   }
@@ -72,6 +79,7 @@ class JournaledStore final : public storage::StoreHandle {
   void reclaim_store(ShardId shard_id, const StoreName& store_name) override {
     store_.reclaim_store(shard_id, store_name);
   }
+  void wait_for_reclamation(Task on_done) override { store_.wait_for_reclamation(std::move(on_done)); }
   void pin_shard(ShardId shard_id, Callback<std::unique_ptr<storage::PinnedShard>> on_done) override {
     store_.pin_shard(shard_id, std::move(on_done));
   }
@@ -93,6 +101,8 @@ class JournaledStore final : public storage::StoreHandle {
   storage::StoreHandle& store_;
   LifecycleJournal& journal_;
   Callback<Task> complete_flush_;
+  ReclamationQueue reclamations_{store_, journal_};
+  std::set<ImportId> staged_import_ids_;
   // A direct-mapped cache of stores whose creation is journaled, so that most writes take no lock.
   std::vector<StoreName> journaled_stores_;
   std::vector<std::weak_ptr<StoreObserver>> observers_;

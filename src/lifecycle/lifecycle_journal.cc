@@ -42,8 +42,13 @@ absl::StatusOr<StoreStates> LifecycleJournal::read_closed_journal(storage::FileS
                                                                   const std::string& directory, absl::Status* damage) {
   StoreStates states;
   const auto replay_batch = [&](const LogBatch& batch) {
-    return read_journal_entries(
-        batch.data, [&](const StoreName& store_name, const StoreState& state) { states[store_name] = state; });
+    return read_journal_entries(batch.data, [&](const StoreName& store_name, const StoreState& state) {
+      if (state == StoreState{}) {
+        states.erase(store_name);
+      } else {
+        states[store_name] = state;
+      }
+    });
   };
   TIDEMARK_RETURN_IF_ERROR(storage::read_closed_log(file_system, directory, replay_batch, damage));
   return states;
@@ -54,6 +59,7 @@ LifecycleJournal::LifecycleJournal(std::unique_ptr<storage::SegmentedLog> log, u
 
 bool LifecycleJournal::record_create_intent(const StoreName& store_name) {
   const MutexLock lock(state_mutex_);
+  collectible_stores_.erase(store_name);
   const auto found = states_.find(store_name);
   if (found != states_.end() && found->second.creation != CreationState::kAbsent) return false;
   change_state(store_name).creation = CreationState::kCreateIntent;
@@ -62,6 +68,7 @@ bool LifecycleJournal::record_create_intent(const StoreName& store_name) {
 
 void LifecycleJournal::record_created(const StoreName& store_name) {
   const MutexLock lock(state_mutex_);
+  if (!states_.contains(store_name)) return;  // It was dropped and collected meanwhile.
   StoreState& state = change_state(store_name);
   TIDEMARK_CHECK(state.creation != CreationState::kAbsent, "store {} has no create_intent",
                  format_store_name(store_name));
@@ -79,8 +86,10 @@ bool LifecycleJournal::record_drop_intent(const StoreName& store_name, ShardId s
 
 void LifecycleJournal::record_reclaimed(const StoreName& store_name, ShardId shard_id) {
   const MutexLock lock(state_mutex_);
+  const auto found = states_.find(store_name);
+  // A repeated drop may have closed the intent.
+  if (found == states_.end() || !found->second.drop_intent_shards[to_underlying(shard_id)]) return;
   StoreState& state = change_state(store_name);
-  if (!state.drop_intent_shards[to_underlying(shard_id)]) return;  // A repeated drop has closed the intent.
   state.drop_intent_shards.reset(to_underlying(shard_id));
   state.reclaimed_shards.set(to_underlying(shard_id));
 }
@@ -108,6 +117,35 @@ void LifecycleJournal::record_quarantine(const StoreName& store_name) {
   change_state(store_name).is_quarantined = true;
 }
 
+LifecycleJournal::Collection LifecycleJournal::begin_collection() {
+  Collection collection;
+  for (StoreName next_name{.format = 0};;) {
+    const MutexLock lock(state_mutex_);
+    auto entry = states_.lower_bound(next_name);
+    for (size_t count = 0; count < kEntriesPerLock && entry != states_.end(); ++count, ++entry) {
+      const StoreState& state = entry->second;
+      if (state.reclaimed_shards.none() || state.drop_intent_shards.any()) continue;
+      collectible_stores_.insert(entry->first);
+      collection.store_names.push_back(entry->first);
+    }
+    collection.entry_count = states_.size();
+    if (entry == states_.end()) return collection;
+    next_name = entry->first;
+  }
+}
+
+void LifecycleJournal::finish_collection(const std::vector<StoreName>& store_names) {
+  for (const StoreName& store_name : store_names) {
+    const MutexLock lock(state_mutex_);
+    if (!collectible_stores_.contains(store_name)) continue;
+    states_.erase(store_name);
+    changed_stores_.insert(store_name);
+  }
+  absl::btree_set<StoreName> discarded_stores;
+  const MutexLock lock(state_mutex_);
+  discarded_stores.swap(collectible_stores_);
+}
+
 StoreState LifecycleJournal::get_state(const StoreName& store_name) const {
   const MutexLock lock(state_mutex_);
   const auto found = states_.find(store_name);
@@ -126,6 +164,7 @@ StoreStates LifecycleJournal::list_unfinished_stores() const {
 
 StoreState& LifecycleJournal::change_state(const StoreName& store_name) {
   changed_stores_.insert(store_name);
+  collectible_stores_.erase(store_name);
   return states_[store_name];
 }
 

@@ -59,6 +59,15 @@ class LifecycleJournal {
 
   void record_quarantine(const StoreName& store_name);
 
+  struct Collection {
+    std::vector<StoreName> store_names;  // Ascending.
+    size_t entry_count = 0;              // Of the whole journal.
+  };
+  // Returns the stores whose drops are finished. One collection runs at a time (entry_collection.h).
+  Collection begin_collection();
+  // Removes the entries of `store_names`, except those that a record_ method has named since begin_collection.
+  void finish_collection(const std::vector<StoreName>& store_names);
+
   [[nodiscard]] StoreState get_state(const StoreName& store_name) const;
 
   // Returns the stores that have an intent without its closing entry.
@@ -89,6 +98,7 @@ class LifecycleJournal {
   mutable Mutex state_mutex_;
   StoreStates states_ ABSL_GUARDED_BY(state_mutex_);
   absl::btree_set<StoreName> changed_stores_ ABSL_GUARDED_BY(state_mutex_);
+  absl::btree_set<StoreName> collectible_stores_ ABSL_GUARDED_BY(state_mutex_);
 
   Mutex write_mutex_;  // Precedes state_mutex_.
   std::vector<std::string> unwritten_batches_ ABSL_GUARDED_BY(write_mutex_);

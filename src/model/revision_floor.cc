@@ -43,8 +43,12 @@ uint64_t read_floor_revision(std::string_view record) {
 
 void RevisionFloors::add_record(std::string_view partition_key, std::string_view record) {
   const uint64_t floor_revision = read_floor_revision(record);
-  if (floor_revision == 0) return;
-  uint64_t& revision = revisions_[ByteReader(partition_key).read_fixed<uint64_t>()];
+  const auto object_id = ByteReader(partition_key).read_fixed<uint64_t>();
+  if (floor_revision == 0) {
+    revisions_.erase(object_id);
+    return;
+  }
+  uint64_t& revision = revisions_[object_id];
   revision = std::max(revision, floor_revision);
 }
 

@@ -60,6 +60,9 @@ class StoreHandle : public ReplicaStore {
   // entries of a fenced store follow in the background.
   virtual void reclaim_store(ShardId shard_id, const StoreName& store_name) = 0;
 
+  // Runs `on_done` once the store has done the work of the earlier reclaim_store calls.
+  virtual void wait_for_reclamation(Task on_done) = 0;
+
   // Pins the shard's state as of this call.
   virtual void pin_shard(ShardId shard_id, Callback<std::unique_ptr<PinnedShard>> on_done) = 0;
 

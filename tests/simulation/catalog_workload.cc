@@ -423,6 +423,14 @@ void CatalogWorkload::check_final_state() {
   simulator_.run_for(seconds(60));
   for (const StoreName& store_name : history_.get_store_names()) check_fences(store_name, /*expects_fence=*/false);
   simulator_.record_event("all fences removed");
+  simulator_.run_for(seconds(20));
+  for (const auto& node : cluster_.nodes) {
+    const auto has_entry = std::bind_front(&TableLifecycle::has_dropped_entry, node->get_boot()->lifecycle.get());
+    const size_t entry_count = std::ranges::count_if(history_.get_store_names(), has_entry);
+    if (entry_count > history_.get_store_names().size() / 16)
+      throw Violation("P13: node {} keeps the entries of {} dropped stores", to_underlying(node->get_id()),
+                      entry_count);
+  }
 }
 
 namespace {

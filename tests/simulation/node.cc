@@ -49,7 +49,7 @@ absl::Status Node::open_disk(Boot& boot) {
   TIDEMARK_ASSIGN_OR_RETURN(boot.log, storage::SimulatedLog::open_log(boot.process, *disk_.files, options_.log));
   boot.store = disk_.store ? std::exchange(disk_.store, nullptr)->clone_after_crash(boot.process)
                            : std::make_unique<storage::MemoryStore>(boot.process, options_.store);
-  boot.lifecycle = std::make_unique<TableLifecycle>(std::move(journal), *boot.store, *boot.log);
+  boot.lifecycle = std::make_unique<TableLifecycle>(boot.process, std::move(journal), *boot.store, *boot.log);
   return absl::OkStatus();
 }
 

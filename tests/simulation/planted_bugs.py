@@ -897,7 +897,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "not reclaiming a dropped store",
         "src/lifecycle/journaled_store.cc",
-        "  store_.reclaim_store(shard_id, store_name);\n",
+        "  reclamations_.add_store(shard_id, store_name);\n",
         "",
         "catalog",
     ),

@@ -2,6 +2,7 @@
 
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
+#include "lifecycle/entry_collection.h"
 #include "lifecycle/store_check.h"
 
 namespace tidemark::simulation {
@@ -22,11 +23,20 @@ absl::StatusOr<std::unique_ptr<lifecycle::LifecycleJournal>> TableLifecycle::ope
   return lifecycle::LifecycleJournal::open_journal(file_system, kJournalDirectory, kJournalOptions);
 }
 
-TableLifecycle::TableLifecycle(std::unique_ptr<lifecycle::LifecycleJournal> journal, storage::MemoryStore& store,
-                               storage::SimulatedLog& log)
-    : journal_(std::move(journal)), journaled_store_(store, *journal_), log_(log) {
+TableLifecycle::TableLifecycle(Scheduler& scheduler, std::unique_ptr<lifecycle::LifecycleJournal> journal,
+                               storage::MemoryStore& store, storage::SimulatedLog& log)
+    : scheduler_(scheduler), journal_(std::move(journal)), journaled_store_(store, *journal_), log_(log) {
   store.set_before_flush([this] { return sync_journal(); });
   journaled_store_.settle_intents(list_loop_shards(0, 1));
+  schedule_collection();
+}
+
+void TableLifecycle::schedule_collection() {
+  scheduler_.schedule_task(std::chrono::seconds(5), [this] {
+    lifecycle::collect_journal_entries(*journal_,
+                                       {{journaled_store_, list_loop_shards(0, 1), [](Task task) { task(); }}},
+                                       [this] { schedule_collection(); });
+  });
 }
 
 bool TableLifecycle::sync_journal() { return log_.get_failure().ok() && log_.check_status(journal_->sync_changes()); }

@@ -16,8 +16,8 @@ class TableLifecycle {
   static absl::StatusOr<std::unique_ptr<lifecycle::LifecycleJournal>> open_journal(storage::FileSystem& file_system);
 
   // Settles the unfinished intents. A failed sync of the journal stops `log`, as it would end a real process.
-  TableLifecycle(std::unique_ptr<lifecycle::LifecycleJournal> journal, storage::MemoryStore& store,
-                 storage::SimulatedLog& log);
+  TableLifecycle(Scheduler& scheduler, std::unique_ptr<lifecycle::LifecycleJournal> journal,
+                 storage::MemoryStore& store, storage::SimulatedLog& log);
 
   [[nodiscard]] lifecycle::JournaledStore& get_store() { return journaled_store_; }
 
@@ -27,9 +27,15 @@ class TableLifecycle {
   // Passes what check_stores reports for every shard to `on_done`.
   void find_problems(Callback<std::vector<std::string>> on_done);
 
+  [[nodiscard]] bool has_dropped_entry(const StoreName& store_name) const {
+    return journal_->get_state(store_name).reclaimed_shards.any();
+  }
   [[nodiscard]] bool has_unfinished_intent() const { return !journal_->list_unfinished_stores().empty(); }
 
  private:
+  void schedule_collection();
+
+  Scheduler& scheduler_;
   std::unique_ptr<lifecycle::LifecycleJournal> journal_;
   lifecycle::JournaledStore journaled_store_;
   storage::SimulatedLog& log_;

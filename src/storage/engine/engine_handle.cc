@@ -42,7 +42,7 @@ EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler
       read_threads_("store-read", engine.get_options().worker_count),
       scan_threads_("store-scan", kScanThreadCount),
       pipeline_(engine, channel_),
-      purge_scheduler_(engine, pipeline_),
+      purge_scheduler_(engine, pipeline_, state_.fences),
       split_scheduler_(engine, pipeline_, purge_scheduler_, channel_),
       chunk_ingester_(engine, pipeline_, channel_) {
   set_floors(std::move(state_.floors));
@@ -332,12 +332,12 @@ void EngineHandle::compute_digest(ShardId shard_id, DigestRequest request,
 
 void EngineHandle::reclaim_store(ShardId shard_id, const StoreName& store_name) {
   if (is_store_fenced(shard_id, store_name)) {
-    purge_scheduler_.mark_for_sweep(shard_id, store_name);
+    purge_scheduler_.remove_fenced_store(shard_id, store_name);
   } else {  // The cached rows of a fenced store are never read again.
     row_cache_.invalidate_shard(shard_id);
     read_snapshots_.remove_shard_snapshots(shard_id);
+    pipeline_.remove_range(shard_id, get_store_range(shard_id, store_name));
   }
-  pipeline_.remove_range(shard_id, get_store_range(shard_id, store_name));
   get_indexes().handle_reclaimed_store(shard_id, store_name);
 }
 

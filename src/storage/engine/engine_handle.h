@@ -58,6 +58,7 @@ class EngineHandle final : public MergingStore {
   [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
   void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;
   void reclaim_store(ShardId shard_id, const StoreName& store_name) override;
+  void wait_for_reclamation(Task on_done) override { pipeline_.submit_batch(nullptr, std::move(on_done)); }
   void clear_shard(ShardId shard_id) override;
   void pin_shard(ShardId shard_id, Callback<std::unique_ptr<PinnedShard>> on_done) override;
   void compute_digest(ShardId shard_id, DigestRequest request, Callback<absl::StatusOr<DigestResult>> on_done) override;

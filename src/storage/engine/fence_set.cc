@@ -11,8 +11,14 @@ absl::Status FenceSet::load_shard(RecordSource& source, ShardId shard_id) {
   return absl::OkStatus();
 }
 
+void FenceSet::remove_fence(ShardId shard_id, const StoreName& store_name) {
+  const auto entry = fenced_shards_.find(store_name);
+  if (entry != fenced_shards_.end() && entry->second.reset(to_underlying(shard_id)).none()) fenced_shards_.erase(entry);
+}
+
 void FenceSet::clear_shard(ShardId shard_id) {
-  for (auto& [store_name, shards] : fenced_shards_) shards.reset(to_underlying(shard_id));
+  absl::erase_if(fenced_shards_,
+                 [shard_id](auto& entry) { return entry.second.reset(to_underlying(shard_id)).none(); });
 }
 
 }  // namespace tidemark::storage

@@ -8,7 +8,7 @@
 
 namespace tidemark::storage {
 
-// The drop fences of all shards, in memory, so that no write waits for the disk.
+// The stored drop fences of all shards, in memory, so that no write waits for the disk.
 class FenceSet {
  public:
   absl::Status load_shard(RecordSource& source, ShardId shard_id);
@@ -23,6 +23,7 @@ class FenceSet {
     fenced_shards_[store_name].set(to_underlying(shard_id));
   }
 
+  void remove_fence(ShardId shard_id, const StoreName& store_name);
   void clear_shard(ShardId shard_id);
 
  private:

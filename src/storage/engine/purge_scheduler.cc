@@ -10,12 +10,17 @@ namespace {
 
 constexpr size_t kStepRecordCount = 256;
 
-absl::Status build_purge_batch(Engine& engine, PurgePass& pass, rocksdb::WriteBatch& batch) {
+absl::Status build_purge_batch(Engine& engine, PurgePass& pass, rocksdb::WriteBatch& batch,
+                               std::vector<StoreName>& unfenced_stores) {
   EngineSource source(engine, nullptr);
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<RecordReplacement> replacements, pass.run_step(source, kStepRecordCount));
   append_replacements(replacements, batch);
   for (const RecordReplacement& replacement : replacements) {
-    if (!replacement.record) engine.count_purged_key();
+    if (replacement.record) continue;
+    engine.count_purged_key();
+    if (const std::optional<StoreName> store_name =
+            get_fenced_store(parse_record_key(replacement.key).value_or(RecordKey{})))
+      unfenced_stores.push_back(*store_name);
   }
   return absl::OkStatus();
 }
@@ -43,8 +48,8 @@ void PurgeScheduler::set_horizon(ShardId shard_id, ClockMicros horizon) {
   continue_sweep(shard_id);
 }
 
-void PurgeScheduler::mark_for_sweep(ShardId shard_id, const StoreName& store_name) {
-  pipeline_.merge_record(shard_id, make_sweep_marker_key(shard_id, store_name), {});
+void PurgeScheduler::remove_fenced_store(ShardId shard_id, const StoreName& store_name) {
+  pipeline_.remove_range(shard_id, get_store_range(shard_id, store_name), make_sweep_marker_key(shard_id, store_name));
   shards_[to_underlying(shard_id)].has_new_sweep_markers = true;
 }
 
@@ -100,12 +105,25 @@ void PurgeScheduler::continue_pass(ShardId shard_id, const std::shared_ptr<Purge
     shard.pass = nullptr;
     return start_pass(shard_id);
   }
-  submit_step([&engine = engine_, pass](rocksdb::WriteBatch& batch) { return build_purge_batch(engine, *pass, batch); },
-              [this, &shard, shard_id, pass](bool has_failed) {
+  const auto unfenced_stores = std::make_shared<std::vector<StoreName>>();
+  submit_step([&engine = engine_, pass, unfenced_stores](
+                  rocksdb::WriteBatch& batch) { return build_purge_batch(engine, *pass, batch, *unfenced_stores); },
+              [this, &shard, shard_id, pass, unfenced_stores](bool has_failed) {
+                if (shard.pass == pass) remove_purged_fences(shard_id, *unfenced_stores);
                 if (!has_failed || shard.pass != pass) return continue_pass(shard_id, pass);
                 shard.pass = nullptr;
                 shard.first_index_time = 0;
               });
+}
+
+void PurgeScheduler::remove_purged_fences(ShardId shard_id, const std::vector<StoreName>& store_names) {
+  for (const StoreName& store_name : store_names) {
+    // The buffers hold every write that follows the purge step, such as a repetition of the fence.
+    const auto has_fence = [key = make_fence_key(shard_id, store_name)](const auto& buffer) {
+      return buffer->find_row(key) != nullptr;
+    };
+    if (std::ranges::none_of(pipeline_.get_buffers(shard_id), has_fence)) fences_.remove_fence(shard_id, store_name);
+  }
 }
 
 }  // namespace tidemark::storage

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 
+#include "storage/engine/fence_set.h"
 #include "storage/engine/write_pipeline.h"
 #include "storage/rows/purge_pass.h"
 
@@ -14,7 +15,9 @@ void append_replacements(const std::vector<RecordReplacement>& replacements, roc
 // Called on the loop. Must outlive the writer thread's completions, which the LoopChannel guarantees.
 class PurgeScheduler {
  public:
-  PurgeScheduler(Engine& engine, WritePipeline& pipeline) : engine_(engine), pipeline_(pipeline) {}
+  // A purged fence is removed from `fences`.
+  PurgeScheduler(Engine& engine, WritePipeline& pipeline, FenceSet& fences)
+      : engine_(engine), pipeline_(pipeline), fences_(fences) {}
 
   // Called periodically. Each call also runs one step of the shard's sweep, which limits its rate.
   void set_horizon(ShardId shard_id, ClockMicros horizon);
@@ -22,9 +25,8 @@ class PurgeScheduler {
   // The shard's purge index has gained an entry.
   void add_index_time(ShardId shard_id, ClockMicros index_time);
 
-  // Schedules the removal of a fenced store's index entries. The caller seals the shard afterwards. Once that batch is
-  // flushed, the removal resumes after a crash.
-  void mark_for_sweep(ShardId shard_id, const StoreName& store_name);
+  // Removes the store's records, and schedules the removal of their index entries, which resumes after a crash.
+  void remove_fenced_store(ShardId shard_id, const StoreName& store_name);
 
   // Whether the writer thread may be purging the shard.
   [[nodiscard]] bool is_purging(ShardId shard_id) const { return shards_[to_underlying(shard_id)].pass != nullptr; }
@@ -44,12 +46,14 @@ class PurgeScheduler {
 
   void start_pass(ShardId shard_id);
   void continue_pass(ShardId shard_id, const std::shared_ptr<PurgePass>& pass);
+  void remove_purged_fences(ShardId shard_id, const std::vector<StoreName>& store_names);
   void continue_sweep(ShardId shard_id);
   // `on_done` receives whether a read failed. The next set_horizon then starts again.
   void submit_step(WritePipeline::BatchBuilder build_batch, Callback<bool> on_done);
 
   Engine& engine_;
   WritePipeline& pipeline_;
+  FenceSet& fences_;
   std::array<Shard, kShardCount> shards_;
 };
 

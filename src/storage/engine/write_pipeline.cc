@@ -144,9 +144,10 @@ WriteBufferList WritePipeline::share_buffers(ShardId shard_id, const KeyRange& r
   return buffers;
 }
 
-void WritePipeline::remove_range(ShardId shard_id, const KeyRange& range) {
-  submit_removal(shard_id, range, [this, range](rocksdb::WriteBatch& batch) {
+void WritePipeline::remove_range(ShardId shard_id, const KeyRange& range, std::string marker_key) {
+  submit_removal(shard_id, range, [this, range, marker_key = std::move(marker_key)](rocksdb::WriteBatch& batch) {
     append_removal(engine_, range, batch);
+    if (batch.Count() > 0 && !marker_key.empty()) batch.Put(marker_key, {});
     return absl::OkStatus();
   });
 }

@@ -48,8 +48,9 @@ class WritePipeline {
 
   void put_checkpoint(ShardId shard_id, std::string_view checkpoint);
 
-  // Removes what the shard holds in `range` now.
-  void remove_range(ShardId shard_id, const KeyRange& range);
+  // Removes what the shard holds in `range` now. If that is any key, the same batch stores an empty record at
+  // `marker_key`, unless that is empty.
+  void remove_range(ShardId shard_id, const KeyRange& range, std::string marker_key = {});
 
   // Stores the batch of `build_batch`, which removes only keys in `range`, after the shard's earlier writes.
   void submit_removal(ShardId shard_id, KeyRange range, BatchBuilder build_batch);

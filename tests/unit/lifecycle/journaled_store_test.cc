@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/status_macros.h"
+#include "lifecycle/entry_collection.h"
 #include "lifecycle/store_check.h"
 #include "support/crash_points.h"
 #include "support/memory_store.h"
@@ -83,6 +84,33 @@ class Node {
     queue_.run_until([&] { return report.has_value(); });
     return *report;
   }
+
+  // Calls `interfere` after the collection has listed kLastShard, and before it lists kFirstShard.
+  void collect_entries(const std::function<void()>& interfere = [] {}) {
+    bool is_done = false;
+    const auto interfere_and_run = [&](Task task) {
+      interfere();
+      task();
+    };
+    collect_journal_entries(
+        *journal, {{*store, {kFirstShard}, interfere_and_run}, {*store, {kLastShard}, [](Task task) { task(); }}},
+        [&] { is_done = true; });
+    queue_.run_until([&] { return is_done; });
+  }
+
+  // Does what the fence collector and the purge do.
+  void purge_fence(ShardId shard_id, const StoreName& store_name) const {
+    const std::string fence = make_fence_mutation(store_name);
+    MutationBuilder builder(kFenceStore, read_mutation_header(fence)->partition_key);
+    builder.begin_row("");
+    builder.delete_row();
+    std::string tombstone = builder.finish_mutation();
+    stamp_mutation(tombstone, {.clock_micros = 1});
+    store->apply_mutation(shard_id, tombstone);
+    store->set_purge_horizon(shard_id, 100'000'000);
+  }
+
+  void wait_until(const std::function<bool()>& predicate) { queue_.run_until(predicate); }
 
   bool syncs_before_flush = true;
   std::unique_ptr<storage::MemoryStore> rows;
@@ -211,6 +239,73 @@ TEST_F(JournaledStoreTest, CompactionBoundsJournalAndKeepsEveryStore) {
   EXPECT_LT(disk.get_used_bytes(), 128 << 10);
   disk.simulate_power_loss();
   EXPECT_EQ(LifecycleJournal::read_closed_journal(disk, "/journal").value().size(), kStoreCount);
+}
+
+TEST_F(JournaledStoreTest, RemovesEntryOnceEveryFenceIsPurged) {
+  node.apply_to_both_shards(make_row_mutation(kDropped));
+  node.apply_to_both_shards(make_row_mutation(kImported));
+  node.apply_to_both_shards(make_fence_mutation(kDropped));
+  node.wait_until([&] { return node.journal->list_unfinished_stores().empty(); });
+  for (const ShardId shard_id : {kFirstShard, kLastShard}) {
+    node.collect_entries();
+    EXPECT_EQ(read_durable_state(kDropped), "reclaimed");
+    node.purge_fence(shard_id, kDropped);
+  }
+  node.collect_entries();
+  EXPECT_EQ(node.journal->get_state(kDropped), StoreState{});
+  EXPECT_EQ(read_durable_state(kImported), "created");
+  EXPECT_EQ(LifecycleJournal::read_closed_journal(disk, "/journal").value().size(), 1);
+
+  node.apply_to_both_shards(make_row_mutation(kDropped));
+  EXPECT_THAT(node.check_node().problems, IsEmpty());
+}
+
+TEST_F(JournaledStoreTest, KeepsEntryOfStoreThatAShardHoldsWithoutItsFence) {
+  node.apply_to_both_shards(make_row_mutation(kDropped));
+  node.store->apply_mutation(kLastShard, make_fence_mutation(kDropped));
+  node.wait_until([&] { return node.journal->list_unfinished_stores().empty(); });
+  node.purge_fence(kLastShard, kDropped);
+  node.collect_entries();
+  EXPECT_EQ(read_durable_state(kDropped), "reclaimed");
+}
+
+TEST_F(JournaledStoreTest, KeepsEntryOfStoreThatIsWrittenDuringTheCollection) {
+  node.store->apply_mutation(kFirstShard, make_row_mutation(kDropped));
+  node.store->apply_mutation(kFirstShard, make_fence_mutation(kDropped));
+  node.wait_until([&] { return node.journal->list_unfinished_stores().empty(); });
+  node.purge_fence(kFirstShard, kDropped);
+  node.collect_entries([&] { node.store->apply_mutation(kLastShard, make_row_mutation(kDropped)); });
+  EXPECT_THAT(node.check_node().problems, IsEmpty());
+  EXPECT_EQ(read_durable_state(kDropped), "reclaimed");
+}
+
+TEST_F(JournaledStoreTest, ReclaimsABurstOfDropsInBoundedBatches) {
+  constexpr uint64_t kStoreCount = 3 * ReclamationQueue::kMaxBatchStoreCount;
+  for (const auto make_mutation : {make_row_mutation, make_fence_mutation}) {
+    for (uint64_t index = 0; index < kStoreCount; ++index)
+      node.apply_to_both_shards(make_mutation({.table_id = kFirstUserTableId + index}));
+  }
+  size_t record_count = node.rows->get_record_count();
+  EXPECT_EQ(record_count, 4 * kStoreCount - ReclamationQueue::kMaxBatchStoreCount);
+  node.wait_until([&] {
+    EXPECT_LE(record_count - node.rows->get_record_count(), 2 * ReclamationQueue::kMaxBatchStoreCount);
+    record_count = node.rows->get_record_count();
+    return node.journal->list_unfinished_stores().empty();
+  });
+  EXPECT_EQ(record_count, 2 * kStoreCount);  // The fences.
+}
+
+TEST_F(JournaledStoreTest, QueuedReclamationSparesTheShardsNextCopy) {
+  StoreName store_name = kDropped;
+  for (size_t index = 0; index < ReclamationQueue::kMaxBatchStoreCount; ++index) {
+    ++store_name.generation;
+    node.apply_to_both_shards(make_row_mutation(store_name));
+    node.apply_to_both_shards(make_fence_mutation(store_name));
+  }
+  node.store->clear_shard(kLastShard);
+  node.store->apply_mutation(kLastShard, make_row_mutation(store_name));
+  node.wait_until([&] { return node.journal->list_unfinished_stores().empty(); });
+  EXPECT_THAT(node.check_node().stores_with_data, ElementsAre(store_name));
 }
 
 TEST_F(JournaledStoreTest, KeepsChangesWhileDiskIsFull) {

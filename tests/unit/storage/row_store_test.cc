@@ -5,6 +5,7 @@
 
 #include "model/import_state.h"
 #include "model/read_result.h"
+#include "model/revision_floor.h"
 #include "row_store_fixture.h"
 #include "support/memory_store.h"
 
@@ -150,6 +151,44 @@ TEST_F(RowStoreTest, FenceRefusesOneGenerationInOneShardAcrossRestartAndSnapshot
     EXPECT_THAT(read_pages(*store, {.store_name = kOtherStore}).value(), ElementsAre("p/a 1=kept"));
   }
   EXPECT_EQ(copy.get_record_count(), 2);  // The fence and the kept row.
+}
+
+TEST_F(RowStoreTest, ForgetsFenceWhenItsTombstoneIsPurgedUnlessItIsWrittenAgain) {
+  for (const StoreName& store_name : {kTestStore, kOtherStore}) {
+    const std::string fence = make_fence_mutation(store_name);
+    store_->apply_mutation(kTestShard, fence);
+    apply_changes(
+        read_mutation_header(fence)->partition_key, 10,
+        [](MutationBuilder& builder) {
+          builder.begin_row("");
+          builder.delete_row();
+        },
+        kFenceStore);
+  }
+  EXPECT_TRUE(store_->is_store_fenced(kTestShard, kTestStore));
+  store_->set_purge_horizon(kTestShard, 10);
+  // The first completion submits the purge step, so the repeated fence follows it.
+  store_->wait_for_reclamation([&] { store_->apply_mutation(kTestShard, make_fence_mutation(kOtherStore)); });
+  purge_until(10, 1);
+  flush_store();
+  EXPECT_FALSE(store_->is_store_fenced(kTestShard, kTestStore));
+  EXPECT_TRUE(store_->is_store_fenced(kTestShard, kOtherStore));
+}
+
+TEST_F(RowStoreTest, ForgetsFloorWhenItIsDeleted) {
+  const std::string floor = make_floor_mutation({.object_id = kTestStore.table_id, .revision = 2});
+  ReadRequest request{.store_name = kTestStore};
+  append_revision_guard(request.revision_guards, kTestStore, {.object_id = kTestStore.table_id, .revision = 1});
+  store_->apply_mutation(kTestShard, floor);
+  EXPECT_FALSE(read_pages(*store_, request).ok());
+  apply_changes(
+      read_mutation_header(floor)->partition_key, 10,
+      [](MutationBuilder& builder) {
+        builder.begin_row("");
+        builder.delete_row();
+      },
+      kFloorStore);
+  EXPECT_TRUE(read_pages(*store_, request).ok());
 }
 
 TEST_F(RowStoreTest, ManyFencesHoldBeforeAndAfterTheirBackgroundLoad) {
