@@ -32,7 +32,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K25](bugs/K25-compaction-fills-disk.md) | A compaction that fills the disk keeps its output | fixed | `RowStoreFaultTest.CompactionThatFillsTheDiskRemovesItsOutput` in `tests/unit/storage/row_store_fault_test.cc`, `tests/regression/membership/test_removal_space.py` |
 | [K26](bugs/K26-flapping-link-restarts-rebuild.md) | A rebuild over a flapping link starts again forever | fixed | `tests/regression/membership/test_flapping_rebuild.py` |
 | [K27](bugs/K27-largest-writes.md) | Writes of the largest size exceed the memory limit | fixed | `tests/regression/memory/test_request_memory.py::test_largest_writes_stay_within_the_memory_limit` |
-| [K28](bugs/K28-unread-responses.md) | Connections that do not read, and restore bodies, exceed the memory limit | partly fixed | `tests/regression/memory/test_unread_responses.py`, `tests/regression/memory/test_maintenance_memory.py::test_concurrent_restore_bodies`; for the remainder, `tests/regression/memory/test_dropped_store_entries.py` |
+| [K28](bugs/K28-unread-responses.md) | Connections that do not read, and restore bodies, exceed the memory limit | fixed | `tests/regression/memory/test_unread_responses.py`, `tests/regression/memory/test_maintenance_memory.py::test_concurrent_restore_bodies`, `JournaledStoreTest.RemovesEntryOnceEveryFenceIsPurged`, `RowStoreTest.Forgets*`, the simulation's scenario `catalog` |
 | [K29](bugs/K29-damaged-small-files.md) | A damaged manifest stops a node, and a damaged flush mark costs its disk | fixed | `tests/fault/test_small_files.py` |
 | [K30](bugs/K30-large-writes-under-packet-loss.md) | Concurrent writes of 1 MB fail under packet loss | open, partly fixed | `LargeWriteBacklogTest.ClosedLoopBeyondTheInputLimitWaitsInItsSocket`, for the refusals only |
 | [K31](bugs/K31-login-guesses.md) | The limit on password guesses can be bypassed, reveals roles and locks them out | fixed | `tests/regression/tenant_isolation/test_login_guesses.py` |
@@ -651,3 +651,4 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | open | none |
 | [K1493](bugs/K1493-former-time-servers-stay-excluded.md) | Former time servers stay excluded for 5 s after the next failure | fixed | `RepeatedServerFailureTest.RecoveredServersReplaceTheirSuccessorsWithoutDelay` |
 | [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | fixed | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
+| [F56](bugs/F56-keyspace-drop-fails-other-tenants.md) | One `DROP KEYSPACE` of thousands of tables fails other tenants' writes | fixed | `JournaledStoreTest.ReclaimsABurstOfDropsInBoundedBatches` |

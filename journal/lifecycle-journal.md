@@ -22,7 +22,7 @@ shards coalesce in memory, and a snapshot needs no format of its own. The contai
 already detects torn, missing and truncated files.
 
 Creation is per node rather than per shard, so that the write path needs only the store's name. The price is that a node
-cannot tell when the last shard of a store is gone, so it keeps the entries of dropped tables, as it keeps their fences.
+cannot tell when the last shard of a store is gone, so it [lists its shards](dropped-stores.md) before it removes the entry of a dropped table.
 
 ## Cost
 

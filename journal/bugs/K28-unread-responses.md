@@ -1,9 +1,8 @@
 # K28: Connections that do not read, and restore bodies, exceed the memory limit
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of limits
-- **Test:** `tests/regression/memory/test_unread_responses.py`, `tests/regression/memory/test_maintenance_memory.py::test_concurrent_restore_bodies`; for the remainder, `tests/regression/memory/test_dropped_store_entries.py`
-- **Known issue:** A node keeps about 200 bytes for each table that was ever dropped or truncated, outside every budget. Hundreds of thousands of such statements can take a small node past its memory limit.
+- **Test:** `tests/regression/memory/test_unread_responses.py`, `tests/regression/memory/test_maintenance_memory.py::test_concurrent_restore_bodies`, `JournaledStoreTest.RemovesEntryOnceEveryFenceIsPurged`, `RowStoreTest.Forgets*`, the simulation's scenario `catalog`
 
 ## Symptom
 
@@ -24,11 +23,9 @@ large bodies in their sockets while it holds 16 MiB of them.
 
 Output is counted in steps of 4 KiB, and at twice the budget results above 1 KiB get `Overloaded` too.
 
-`LifecycleJournal` and `FenceSet` still keep an entry for each dropped store. The first takes 132 bytes
-([lifecycle-journal.md](../lifecycle-journal.md)), and the second an estimated 60. Half a million drops would add 100 MB. The exceeded
-limit was not reproduced: 64 clients completed 7,700 truncations in 7 minutes on a busy machine, and the nodes peaked at 106 MiB of 116. The
-test of the remainder therefore counts the journal's entries: all 20 of 20 truncated stores still have one after a restart. It does not
-cover `FenceSet`.
+Until release 0.7, the lifecycle journal, the fence set and the revision floors also kept about 200 bytes for each dropped store. These entries now
+[end with the store's fence](../dropped-stores.md), about four minutes after the drop. The expected-failure test of that remainder counted the journal's
+entries seconds after the drops, when a repair still needs them. Unit tests and the simulation, which wait for the fences' removal, replace it.
 
 ## Cost
 
