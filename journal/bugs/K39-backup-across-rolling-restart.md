@@ -17,7 +17,8 @@ The snapshot consists of RocksDB snapshots and merged mutations, all in memory.
 ## Fix
 
 Not attempted. It needs a durable snapshot, such as a RocksDB checkpoint with the merged mutations, and its lease and
-removal across restarts. Continuing from a new snapshot would tear batches.
+removal across restarts. Continuing from a new snapshot would tear batches. Starting over by itself was rejected too:
+the command would exit with 0 and lack a table that was dropped after its first start (BACKUP.3).
 
 ## Evidence
 

@@ -54,16 +54,13 @@ void remove_later_definitions(const std::map<std::string, const catalog::UserTyp
   };
   // No ALTER TABLE adds a key column, so merge_types reports that conflict.
   if (std::none_of(later_attribute, attributes.end(), is_key)) {
-    attributes.erase(later_attribute, attributes.end());
+    truncate_attributes(static_cast<int>(later_attribute - attributes.begin()), *generation.mutable_table());
     auto& own_types = *generation.mutable_user_types();
     own_types.erase(std::remove_if(own_types.begin(), own_types.end(),
                                    [&](const auto& type) { return later_names.contains(type.name()); }),
                     own_types.end());
   }
-  const auto is_later_index = [&](const catalog::IndexDescriptor& index) {
-    return index_names.contains(index.name()) ||
-           std::ranges::count(attributes, index.attribute_name(), &catalog::Attribute::name) == 0;
-  };
+  const auto is_later_index = [&](const catalog::IndexDescriptor& index) { return index_names.contains(index.name()); };
   auto& indexes = *generation.mutable_table()->mutable_indexes();
   indexes.erase(std::remove_if(indexes.begin(), indexes.end(), is_later_index), indexes.end());
 }
@@ -84,7 +81,18 @@ absl::Status merge_types(const TableGeneration& generation, std::map<std::string
 
 }  // namespace
 
-void record_generation(const catalog::KeyspaceDescriptor& keyspace, const TableDescriptor& table, Series& series) {
+void truncate_attributes(int attribute_count, TableDescriptor& table) {
+  auto& attributes = *table.mutable_attributes();
+  attributes.erase(attributes.begin() + attribute_count, attributes.end());
+  const auto lacks_attribute = [&](const catalog::IndexDescriptor& index) {
+    return std::ranges::count(attributes, index.attribute_name(), &catalog::Attribute::name) == 0;
+  };
+  auto& indexes = *table.mutable_indexes();
+  indexes.erase(std::remove_if(indexes.begin(), indexes.end(), lacks_attribute), indexes.end());
+}
+
+void add_generation(TableGeneration generation, Series& series) {
+  const TableDescriptor& table = generation.table();
   auto& generations = *series.mutable_generations();
   const auto key = [](const TableDescriptor& descriptor) {
     return std::pair(descriptor.table_id(), descriptor.generation());
@@ -98,18 +106,23 @@ void record_generation(const catalog::KeyspaceDescriptor& keyspace, const TableD
   } else if (get_removal_progress(found->table()) > get_removal_progress(table)) {
     return;
   }
-  TableGeneration& generation = generations[static_cast<int>(index)];
+  generations[static_cast<int>(index)] = std::move(generation);
+}
+
+void record_generation(const catalog::KeyspaceDescriptor& keyspace, const TableDescriptor& table, Series& series) {
+  TableGeneration generation;
   *generation.mutable_table() = table;
   catalog::TypeNames names;
   catalog::add_type_names(table, names);
   names = catalog::add_nested_types(keyspace, std::move(names));
-  generation.clear_user_types();
   for (const catalog::UserType& type : keyspace.user_types()) {
     if (names.contains(type.name())) *generation.add_user_types() = type;
   }
+  add_generation(std::move(generation), series);
 }
 
-void remove_ended_generations(ClockMicros time_micros, Series& series) {
+std::vector<TableGeneration> remove_ended_generations(ClockMicros time_micros, Series& series) {
+  std::vector<TableGeneration> removed;
   auto& generations = *series.mutable_generations();
   for (int index = generations.size() - 1; index >= 0; --index) {
     const TableDescriptor& table = generations[index].table();
@@ -119,10 +132,12 @@ void remove_ended_generations(ClockMicros time_micros, Series& series) {
       // The earlier generations of a dropped table end with it.
       int first_index = index;
       while (first_index > 0 && generations[first_index - 1].table().table_id() == table.table_id()) --first_index;
+      std::move(generations.begin() + first_index, generations.begin() + index + 1, std::back_inserter(removed));
       generations.DeleteSubrange(first_index, index + 1 - first_index);
       index = first_index;
     }
   }
+  return removed;
 }
 
 absl::StatusOr<Schema> get_schema_at(const Series& series, ClockMicros time_micros,

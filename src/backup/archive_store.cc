@@ -51,6 +51,10 @@ std::string get_segment_name(const Series& series, uint64_t index) {
   return fmt::format("{}/history-{:010}", get_series_directory(series), index);
 }
 
+std::string get_generation_object_name(const Series& series, uint64_t index) {
+  return fmt::format("{}/generations-{:010}", get_series_directory(series), index);
+}
+
 std::string get_base_object_name(const Series& series, const BaseCopy& base, uint64_t index) {
   return fmt::format("{}/base-{}-{:07}", get_series_directory(series), base.start_micros(), index);
 }
@@ -102,23 +106,25 @@ absl::Status ArchiveStore::write_label(ArchiveLabel label) {
   return write_message(kLabelName, label);
 }
 
+absl::StatusOr<std::vector<std::string>> ArchiveStore::list_keyspace_names() const {
+  TIDEMARK_ASSIGN_OR_RETURN(std::vector<std::string> names, list_names(directory_));
+  std::erase_if(names, [](const std::string& name) { return name == "lost+found" || name.starts_with(kLabelName); });
+  return names;
+}
+
 absl::StatusOr<std::vector<Series>> ArchiveStore::list_series(const std::string& keyspace_name) const {
   TIDEMARK_RETURN_IF_ERROR(read_label().status());
-  TIDEMARK_ASSIGN_OR_RETURN(const auto keyspace_names, list_names(directory_));
   std::vector<Series> all_series;
-  for (const std::string& name : keyspace_names) {
-    if (keyspace_name.empty() ? name == "lost+found" : name != keyspace_name) continue;
-    TIDEMARK_ASSIGN_OR_RETURN(const auto series_names, list_names(directory_ + "/" + name));
-    for (const std::string& series_name : series_names) {
-      const std::string path = fmt::format("{}/{}", name, series_name);
-      TIDEMARK_ASSIGN_OR_RETURN(const auto object_names, list_names(directory_ + "/" + path));
-      // A crash has interrupted its creation or its removal.
-      if (std::ranges::all_of(object_names, [](const std::string& object) { return object.ends_with(".tmp"); }))
-        continue;
-      Series& series = all_series.emplace_back();
-      TIDEMARK_RETURN_IF_ERROR(read_message(path + "/" + kHeadName, series));
-      if (get_series_directory(series) != path) return make_object_error(path + "/" + kHeadName, "is misplaced");
-    }
+  if (keyspace_name.find_first_of("/.") != std::string::npos) return all_series;  // No keyspace's name has them.
+  TIDEMARK_ASSIGN_OR_RETURN(const auto series_names, list_names(directory_ + "/" + keyspace_name));
+  for (const std::string& series_name : series_names) {
+    const std::string path = fmt::format("{}/{}", keyspace_name, series_name);
+    TIDEMARK_ASSIGN_OR_RETURN(const auto object_names, list_names(directory_ + "/" + path));
+    // A crash has interrupted its creation or its removal.
+    if (std::ranges::all_of(object_names, [](const std::string& object) { return object.ends_with(".tmp"); })) continue;
+    Series& series = all_series.emplace_back();
+    TIDEMARK_RETURN_IF_ERROR(read_message(path + "/" + kHeadName, series));
+    if (get_series_directory(series) != path) return make_object_error(path + "/" + kHeadName, "is misplaced");
   }
   return all_series;
 }
@@ -145,9 +151,11 @@ absl::Status ArchiveStore::remove_unused_objects(const Series& series) const {
     for (uint64_t index = 0; index < base.object_count(); ++index)
       used_names.insert(get_base_object_name(series, base, index));
   }
-  const uint64_t first_index = series.base_copies().empty() ? 0 : series.base_copies(0).first_segment_index();
-  for (uint64_t index = first_index; index < series.segment_count(); ++index)
+  const BaseCopy& first_base = series.base_copies().empty() ? BaseCopy::default_instance() : series.base_copies(0);
+  for (uint64_t index = first_base.first_segment_index(); index < series.segment_count(); ++index)
     used_names.insert(get_segment_name(series, index));
+  for (uint64_t index = first_base.first_generation_object_index(); index < series.generation_object_count(); ++index)
+    used_names.insert(get_generation_object_name(series, index));
   TIDEMARK_ASSIGN_OR_RETURN(const auto names, list_names(directory_ + "/" + path));
   for (const std::string& name : names) {
     if (used_names.contains(fmt::format("{}/{}", path, name))) continue;
@@ -161,6 +169,7 @@ absl::Status ArchiveStore::remove_series(const Series& series) const {
   Series empty = series;
   empty.clear_base_copies();
   empty.clear_segment_count();
+  empty.clear_generation_object_count();
   TIDEMARK_RETURN_IF_ERROR(remove_unused_objects(empty));
   return get_posix_file_system().remove_entry(directory_ + "/" + get_series_directory(series));
 }

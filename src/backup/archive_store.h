@@ -15,6 +15,7 @@ namespace tidemark::backup {
 
 // Names of objects, relative to the archive.
 std::string get_segment_name(const Series& series, uint64_t index);
+std::string get_generation_object_name(const Series& series, uint64_t index);
 std::string get_base_object_name(const Series& series, const BaseCopy& base, uint64_t index);
 
 // RFC 3339, in UTC.
@@ -34,7 +35,7 @@ class ArchiveStore {
   // Durable. Sets the format version.
   absl::Status write_label(ArchiveLabel label);
 
-  // Of every keyspace if `keyspace_name` is empty.
+  [[nodiscard]] absl::StatusOr<std::vector<std::string>> list_keyspace_names() const;
   [[nodiscard]] absl::StatusOr<std::vector<Series>> list_series(const std::string& keyspace_name) const;
 
   // Durably replaces the head, which makes the objects that it counts a part of the archive. Precedes the first object.

@@ -22,6 +22,7 @@ struct Options {
 
 void print_progress(const ArchiveProgress& progress, ClockMicros now_micros, uint64_t written_bytes, bool prints_json) {
   for (const std::string& gap : progress.gaps) fmt::print(stderr, "warning: {}\n", gap);
+  for (const std::string& failure : progress.failures) fmt::print(stderr, "warning: {}\n", failure);
   backup::ArchiveReport report;
   report.set_keyspace_count(static_cast<double>(progress.keyspace_count));
   report.set_pending_keyspace_count(static_cast<double>(progress.pending_keyspace_count));
@@ -48,15 +49,17 @@ absl::Status archive_once(Options options, ArchiveSource& source, backup::Archiv
   while (true) {
     TIDEMARK_ASSIGN_OR_RETURN(const ArchiveProgress progress, archiver.run_round());
     TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, source.read_clock());
-    const bool is_finished =
-        progress.pending_keyspace_count == 0 && !progress.has_due_base_copy && progress.archived_micros > start_micros;
+    const bool is_finished = progress.pending_keyspace_count == progress.failed_keyspace_count &&
+                             !progress.has_due_base_copy && progress.archived_micros > start_micros;
     // The JSON output is one document.
     if (is_finished || !options.transfer.admin.prints_json)
       print_progress(progress, now_micros, store.get_written_bytes(), options.transfer.admin.prints_json);
     gaps.insert(gaps.end(), progress.gaps.begin(), progress.gaps.end());
     if (!is_finished) continue;
-    if (gaps.empty()) return absl::OkStatus();
-    return absl::DataLossError(fmt::format("{}; it continues from a new base copy", fmt::join(gaps, ", and ")));
+    std::vector<std::string> errors = progress.failures;
+    if (!gaps.empty())
+      errors.push_back(fmt::format("{}; it continues from a new base copy", fmt::join(gaps, ", and ")));
+    return errors.empty() ? absl::OkStatus() : absl::DataLossError(fmt::to_string(fmt::join(errors, "; ")));
   }
 }
 

@@ -11,6 +11,7 @@
 #include "backup/shard_view.h"
 #include "backup/wall_offsets.h"
 #include "catalog/descriptor_records.h"
+#include "cli/archive/generation_objects.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
 #include "model/mutation.h"
@@ -270,7 +271,9 @@ class Replay {
 
 absl::Status replay_archive(ReplayOptions options, const std::string& output_directory) {
   const backup::ArchiveStore archive(options.archive_directory);
-  TIDEMARK_ASSIGN_OR_RETURN(const Series series, select_series(archive, options));
+  TIDEMARK_ASSIGN_OR_RETURN(Series series, select_series(archive, options));
+  TIDEMARK_RETURN_IF_ERROR(
+      load_ended_generations(archive, *find_base_copy(series, options.time_micros), options.time_micros, series));
   if (!options.is_cluster_time &&
       (options.time_micros > series.wall_offsets_end_micros() ||
        (!series.wall_offsets().empty() &&

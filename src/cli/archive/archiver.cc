@@ -6,6 +6,7 @@
 #include "base/random_id.h"
 #include "catalog/descriptor_records.h"
 #include "catalog/restore_mark.h"
+#include "cli/archive/generation_objects.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
 
@@ -24,6 +25,8 @@ constexpr ClockMicros kBarrierMicros = 4 * kMicrosPerSecond;
 constexpr ClockMicros kMaxWriteAgeMicros = 10 * kMicrosPerSecond;
 // Each round gives this much time to base copies. It overlaps the wait for the closed timestamps.
 constexpr ClockMicros kCopySliceMicros = 20 * kMicrosPerSecond;
+// After an error of one keyspace. Each attempt can delay the round of the others.
+constexpr ClockMicros kFailureRetryMicros = 300 * kMicrosPerSecond;
 
 ClockMicros get_retention_micros(const KeyspaceDescriptor& keyspace) {
   return keyspace.options().history_retention_seconds() * kMicrosPerSecond;
@@ -199,10 +202,11 @@ Series make_series_from_creation(const KeyspaceDescriptor& keyspace) {
 }  // namespace
 
 absl::StatusOr<ArchiveProgress> Archiver::run_round() {
-  if (!std::exchange(is_loaded_, true)) TIDEMARK_RETURN_IF_ERROR(load_series());
   source_.wait_until(last_copy_end_micros_);  // So that this round makes that copy usable.
   Round round;
   TIDEMARK_ASSIGN_OR_RETURN(round.start_micros, source_.read_clock());
+  if (!std::exchange(is_loaded_, true)) TIDEMARK_RETURN_IF_ERROR(load_archive(round.start_micros));
+  TIDEMARK_RETURN_IF_ERROR(retry_failures(round.start_micros));
   TIDEMARK_ASSIGN_OR_RETURN(round.schemas, read_schemas());
   ArchiveProgress progress{.archived_micros = round.start_micros};
   TIDEMARK_ASSIGN_OR_RETURN(progress.wall_offsets, check_cluster_record());
@@ -211,6 +215,7 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   const bool continues_search = options_.keyspace_name.empty() && label_.search_end_micros() != 0;
   if (open_series_.empty() && !continues_search) {
     TIDEMARK_RETURN_IF_ERROR(store_search_end(round.start_micros - kClockErrorMicros));
+    count_keyspaces(progress);
     return progress;
   }
   TIDEMARK_RETURN_IF_ERROR(enforce_changed_retentions(round.schemas));
@@ -253,27 +258,51 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
       running_copy_.reset();
     }
     // A series that has ended has a successor in the next round, unless the keyspace no longer keeps a history.
-    if (!series.end_reason().empty() && (schema == nullptr || get_retention_micros(schema->keyspaces(0)) == 0))
-      continue;
-    ++progress.keyspace_count;
-    if (series.end_reason().empty() && !series.base_copies().empty() &&
-        series.base_copies(0).end_micros() <= series.end_micros()) {
-      progress.archived_micros = std::min<ClockMicros>(progress.archived_micros, series.end_micros());
-    } else {
-      ++progress.pending_keyspace_count;
-    }
+    if (!series.end_reason().empty() && schema != nullptr && get_retention_micros(schema->keyspaces(0)) != 0)
+      progress.keyspace_count = ++progress.pending_keyspace_count;
   }
+  std::vector<absl::Status> statuses(changed_series.size());
   TIDEMARK_RETURN_IF_ERROR(
-      run_parallel_steps("Writing heads", changed_series.size(), options_.thread_count,
-                         [&](size_t index) { return store_series(*changed_series[index], round.start_micros); }));
-  progress.has_due_base_copy = !listed_stores_.empty();
+      run_parallel_steps("Writing heads", changed_series.size(), options_.thread_count, [&](size_t index) {
+        statuses[index] = store_series(*changed_series[index], round.start_micros);
+        return absl::OkStatus();
+      }));
+  std::map<std::string, absl::Status> keyspace_statuses;
+  for (size_t index = 0; index < statuses.size(); ++index)
+    keyspace_statuses[changed_series[index]->keyspace().name()].Update(statuses[index]);
   std::erase_if(open_series_, [this](const auto& entry) {
     if (!entry.second.end_reason().empty()) ended_series_.push_back(entry.second);
     return !entry.second.end_reason().empty();
   });
-  for (const Series& series : dropped_series) open_series_.emplace(series.keyspace().keyspace_id(), series);
+  for (const auto& [name, status] : keyspace_statuses)
+    TIDEMARK_RETURN_IF_ERROR(suspend_keyspace(name, status, round.start_micros));
+  count_keyspaces(progress);
+  for (const Series& series : dropped_series) {
+    if (!is_suspended(series.keyspace().name())) open_series_.emplace(series.keyspace().keyspace_id(), series);
+  }
   TIDEMARK_RETURN_IF_ERROR(store_search_end(round.end_micros));
   return progress;
+}
+
+void Archiver::count_keyspaces(ArchiveProgress& progress) const {
+  for (const auto& [keyspace_id, series] : open_series_) {
+    const bool has_failed = failures_.contains(series.keyspace().name());
+    progress.has_due_base_copy |= !has_failed && listed_stores_.contains(keyspace_id);
+    ++progress.keyspace_count;
+    if (!series.base_copies().empty() && series.base_copies(0).end_micros() <= series.end_micros()) {
+      progress.archived_micros = std::min<ClockMicros>(progress.archived_micros, series.end_micros());
+    } else {
+      ++progress.pending_keyspace_count;
+      progress.failed_keyspace_count += has_failed ? 1 : 0;
+    }
+  }
+  for (const auto& [name, failure] : failures_) {
+    progress.failures.push_back(failure.message);
+    if (!failure.is_suspended) continue;
+    ++progress.keyspace_count;
+    ++progress.pending_keyspace_count;
+    ++progress.failed_keyspace_count;
+  }
 }
 
 absl::StatusOr<backup::WallOffsets> Archiver::check_cluster_record() {
@@ -289,13 +318,49 @@ absl::StatusOr<backup::WallOffsets> Archiver::check_cluster_record() {
   return backup::list_wall_offsets(record);
 }
 
-absl::Status Archiver::load_series() {
+absl::Status Archiver::load_archive(ClockMicros now_micros) {
   TIDEMARK_ASSIGN_OR_RETURN(label_, store_.read_label());
-  TIDEMARK_ASSIGN_OR_RETURN(std::vector<Series> all_series, store_.list_series(options_.keyspace_name));
-  for (Series& series : all_series) {
+  if (!options_.keyspace_name.empty()) return load_series(options_.keyspace_name, now_micros);
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<std::string> names, store_.list_keyspace_names());
+  for (const std::string& name : names) TIDEMARK_RETURN_IF_ERROR(load_series(name, now_micros));
+  return absl::OkStatus();
+}
+
+absl::Status Archiver::load_series(const std::string& keyspace_name, ClockMicros now_micros) {
+  absl::StatusOr<std::vector<Series>> all_series = store_.list_series(keyspace_name);
+  if (!all_series.ok()) return suspend_keyspace(keyspace_name, all_series.status(), now_micros);
+  for (Series& series : *all_series) {
     TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));
     const uint64_t keyspace_id = series.keyspace().keyspace_id();
     (series.end_reason().empty() ? open_series_[keyspace_id] : ended_series_.emplace_back()) = std::move(series);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Archiver::suspend_keyspace(const std::string& keyspace_name, const absl::Status& status,
+                                        ClockMicros now_micros) {
+  if (!absl::IsDataLoss(status) && !absl::IsOutOfRange(status)) return status;
+  failures_[keyspace_name] = {
+      fmt::format("keyspace {} is not archived: {}", keyspace_name, std::string(status.message())),
+      now_micros + kFailureRetryMicros, /*is_suspended=*/true};
+  const auto has_name = [&](const Series& series) { return series.keyspace().name() == keyspace_name; };
+  std::erase_if(ended_series_, has_name);
+  std::erase_if(open_series_, [&](const auto& entry) { return has_name(entry.second); });
+  std::erase_if(listed_stores_, [this](const auto& entry) { return !open_series_.contains(entry.first); });
+  if (running_copy_ && !open_series_.contains(running_copy_->keyspace_id)) running_copy_.reset();
+  return absl::OkStatus();
+}
+
+bool Archiver::is_suspended(const std::string& keyspace_name) const {
+  const auto failure = failures_.find(keyspace_name);
+  return failure != failures_.end() && failure->second.is_suspended;
+}
+
+absl::Status Archiver::retry_failures(ClockMicros now_micros) {
+  for (const auto& [name, failure] : std::map(failures_)) {
+    if (failure.retry_micros > now_micros) continue;
+    failures_.erase(name);
+    if (failure.is_suspended) TIDEMARK_RETURN_IF_ERROR(load_series(name, now_micros));
   }
   return absl::OkStatus();
 }
@@ -321,7 +386,7 @@ absl::Status Archiver::start_new_series(const Schemas& schemas, ClockMicros now_
     // The rows that a restore writes bypass the history.
     if (get_retention_micros(keyspace) != 0 && keyspace.state() == catalog::OBJECT_STATE_LIVE &&
         get_restore_mark(keyspace.options()).phase != catalog::RestorePhase::kLoading &&
-        !open_series_.contains(keyspace_id))
+        !open_series_.contains(keyspace_id) && !is_suspended(keyspace.name()))
       keyspaces.push_back(&keyspace);
   }
   std::vector<Series> new_series(keyspaces.size());
@@ -360,7 +425,7 @@ absl::StatusOr<std::vector<Series>> Archiver::start_dropped_series(
   std::vector<Series> new_series;
   for (const auto& [keyspace_id, keyspace] : keyspaces) {
     const bool is_selected = options_.keyspace_name.empty() || options_.keyspace_name == keyspace.name();
-    if (!is_selected || !can_start_at_creation(keyspace)) continue;
+    if (!is_selected || is_suspended(keyspace.name()) || !can_start_at_creation(keyspace)) continue;
     // Expired history is a gap only if the keyspace was created after a round of this archive.
     const bool follows_round =
         label_.search_end_micros() != 0 &&
@@ -403,25 +468,42 @@ absl::Status Archiver::continue_base_copies(ClockMicros deadline_micros) {
   std::partition(keyspace_ids.begin(), keyspace_ids.end(),
                  [this](uint64_t id) { return !open_series_.at(id).base_copies().empty(); });
   while (running_copy_ || !keyspace_ids.empty()) {
-    if (!running_copy_) {
-      const uint64_t keyspace_id = keyspace_ids.back();
-      keyspace_ids.pop_back();
-      TIDEMARK_ASSIGN_OR_RETURN(const bool is_imported, is_being_imported(source_, keyspace_id));
-      if (is_imported) continue;
-      const Series& series = open_series_.at(keyspace_id);
-      const backup::StoreSelection& stores = listed_stores_.at(keyspace_id);
-      running_copy_ = {keyspace_id, std::make_unique<BaseCopier>(source_, store_, series, stores),
-                       list_backfilled_stores(series, stores)};
-    }
-    TIDEMARK_ASSIGN_OR_RETURN(const auto base,
-                              running_copy_->copier->continue_copy(deadline_micros, options_.thread_count));
-    if (!base) break;
-    TIDEMARK_RETURN_IF_ERROR(add_base_copy(*running_copy_, *base));
-    std::erase(keyspace_ids, running_copy_->keyspace_id);
+    const uint64_t keyspace_id = running_copy_ ? running_copy_->keyspace_id : keyspace_ids.back();
+    std::erase(keyspace_ids, keyspace_id);
+    const std::string& name = open_series_.at(keyspace_id).keyspace().name();
+    if (!running_copy_ && failures_.contains(name)) continue;
+    const absl::StatusOr<bool> has_time = continue_base_copy(keyspace_id, deadline_micros);
+    if (has_time.value_or(false)) continue;
+    if (!absl::IsUnavailable(has_time.status())) return has_time.status();
+    // Its rows may be unreadable, as in a range that is damaged on all replicas. Any other outage fails the fetch too.
     running_copy_.reset();
-    if (base->end_micros() >= deadline_micros) break;
+    failures_[name] = {
+        fmt::format("the base copy of keyspace {} has failed: {}", name, std::string(has_time.status().message())),
+        deadline_micros + kFailureRetryMicros};
+    break;
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<bool> Archiver::continue_base_copy(uint64_t keyspace_id, ClockMicros deadline_micros) {
+  if (!running_copy_) {
+    const Series& series = open_series_.at(keyspace_id);
+    TIDEMARK_ASSIGN_OR_RETURN(const bool is_imported, is_being_imported(source_, keyspace_id));
+    if (is_imported) {
+      const std::string& name = series.keyspace().name();
+      failures_[name] = {fmt::format("the base copy of keyspace {} waits for the end of its import", name)};
+      return true;
+    }
+    const backup::StoreSelection& stores = listed_stores_.at(keyspace_id);
+    running_copy_ = {keyspace_id, std::make_unique<BaseCopier>(source_, store_, series, stores),
+                     list_backfilled_stores(series, stores)};
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const auto base,
+                            running_copy_->copier->continue_copy(deadline_micros, options_.thread_count));
+  if (!base) return false;
+  TIDEMARK_RETURN_IF_ERROR(add_base_copy(*running_copy_, *base));
+  running_copy_.reset();
+  return base->end_micros() < deadline_micros;
 }
 
 absl::Status Archiver::add_base_copy(const RunningCopy& copy, const backup::BaseCopy& base) {
@@ -448,9 +530,12 @@ absl::Status Archiver::store_series(Series& series, ClockMicros now_micros) {
   bool is_pruned = false;
   while (!is_being_copied && series.base_copies_size() > 1 && series.base_copies(1).end_micros() <= prune_micros) {
     series.mutable_base_copies()->DeleteSubrange(0, 1);
-    remove_ended_generations(series.base_copies(0).end_micros(), series);
+    // An object may hold an earlier generation of a dropped table, which would return without the later one.
+    if (series.base_copies(0).first_generation_object_index() == series.generation_object_count())
+      remove_ended_generations(series.base_copies(0).end_micros(), series);
     is_pruned = true;
   }
+  if (label_.cluster_format() >= format::kFormat6) TIDEMARK_RETURN_IF_ERROR(store_ended_generations(store_, series));
   TIDEMARK_RETURN_IF_ERROR(store_.write_series(series));
   return is_pruned || !series.end_reason().empty() ? store_.remove_unused_objects(series) : absl::OkStatus();
 }

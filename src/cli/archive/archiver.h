@@ -25,6 +25,9 @@ struct ArchiveProgress {
   backup::WallOffsets wall_offsets;
   bool has_due_base_copy = false;
   std::vector<std::string> gaps;  // That this round has found.
+  // The errors that concern one keyspace each, and how many of the pending keyspaces wait because of one.
+  std::vector<std::string> failures;
+  size_t failed_keyspace_count = 0;
 };
 
 // Must not be used after an error; a new one continues from the archive.
@@ -46,7 +49,20 @@ class Archiver {
     std::set<StoreName> backfilled_stores;  // Those that may have taken cells of any age since its start.
   };
 
-  absl::Status load_series();
+  struct Failure {
+    std::string message;
+    ClockMicros retry_micros = 0;
+    bool is_suspended = false;  // No series of the keyspace is loaded. Otherwise only its base copy has failed.
+  };
+
+  absl::Status load_archive(ClockMicros now_micros);
+  absl::Status load_series(const std::string& keyspace_name, ClockMicros now_micros);
+  // Unloads the keyspace if `status` is an error of its own files, and otherwise returns it.
+  absl::Status suspend_keyspace(const std::string& keyspace_name, const absl::Status& status, ClockMicros now_micros);
+  [[nodiscard]] bool is_suspended(const std::string& keyspace_name) const;
+  absl::Status retry_failures(ClockMicros now_micros);
+  // Completes `progress` from the state after a round.
+  void count_keyspaces(ArchiveProgress& progress) const;
   // Makes the label name the cluster's format, before a head counts anything that was read so far. Returns the offsets.
   absl::StatusOr<backup::WallOffsets> check_cluster_record();
   absl::StatusOr<Schemas> read_schemas();
@@ -60,6 +76,8 @@ class Archiver {
   absl::Status store_search_end(ClockMicros end_micros);
   absl::StatusOr<backup::Series> create_series(const catalog::KeyspaceDescriptor& keyspace, ClockMicros now_micros);
   absl::Status continue_base_copies(ClockMicros deadline_micros);
+  // Returns false if the copy is unfinished, or has ended after the deadline.
+  absl::StatusOr<bool> continue_base_copy(uint64_t keyspace_id, ClockMicros deadline_micros);
   // Discards a copy that may lack a tombstone above a backfilled cell of the history.
   absl::Status add_base_copy(const RunningCopy& copy, const backup::BaseCopy& base);
   // Returns whether `series` should begin a base copy.
@@ -79,6 +97,7 @@ class Archiver {
   // By keyspace id: the stores after the closure of fetched_micros, for the series that need a base copy.
   std::map<uint64_t, backup::StoreSelection> listed_stores_;
   std::optional<RunningCopy> running_copy_;
+  std::map<std::string, Failure> failures_;  // By keyspace name.
 };
 
 }  // namespace tidemark::cli

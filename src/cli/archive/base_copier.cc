@@ -17,6 +17,7 @@ backup::BaseCopy make_base(const backup::Series& series, const backup::StoreSele
   backup::BaseCopy base;
   base.set_start_micros(series.fetched_micros());
   base.set_first_segment_index(series.segment_count());
+  base.set_first_generation_object_index(series.generation_object_count());
   base.set_closed_micros(base.start_micros() + std::max(kMaxBackdating, kBackfillLease).count());
   for (const auto& [store_name, store] : stores) *base.add_stores() = store;
   return base;

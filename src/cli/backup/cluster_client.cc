@@ -112,7 +112,7 @@ absl::StatusOr<std::string> ClusterClient::post_request(const RequestTarget& tar
     const std::string address_text = select_replica(target);
     TIDEMARK_ASSIGN_OR_RETURN(const cluster::Address address, cluster::parse_address(address_text));
     const AdminClient node = client_.select_node(address);
-    if (attempt_count > kReplicaCount) refresh_status(node);
+    if (attempt_count > kReplicaCount) refresh_status(&node);
     absl::StatusOr<std::string> body = node.post_request(path, make_body(), backup::kRequestTimeout);
     if (body.ok() || is_definite_refusal(body.status(), is_change)) return body;
 
@@ -134,9 +134,8 @@ absl::StatusOr<std::string> ClusterClient::post_request(const RequestTarget& tar
 
 std::string ClusterClient::select_replica(const RequestTarget& target) {
   const MutexLock lock(mutex_);
-  std::string first_region;
   for (const server::NodeStatus& node : status_.nodes()) {
-    if (node.node_id() == first_node_id_) first_region = node.region();
+    if (node.node_id() == first_node_id_) first_region_ = node.region();
   }
   const auto& replica_ids = status_.shards(static_cast<int>(target.shard)).node_ids();
   std::optional<std::tuple<MonotonicTime, bool, bool, std::string>> best;
@@ -149,22 +148,40 @@ std::string ClusterClient::select_replica(const RequestTarget& target) {
     const bool is_serving = node.state() == server::kServingState;
     const auto failure =
         failure_times_.try_emplace(node.admin_address(), is_serving ? MonotonicTime() : steady_clock::now());
-    const std::tuple rank(failure.first->second, !is_serving, node.region() != first_region, node.admin_address());
+    const std::tuple rank(failure.first->second, !is_serving, node.region() != first_region_, node.admin_address());
     if (!best || rank < *best) best = rank;
   }
   return best ? std::get<std::string>(*best) : "";
 }
 
-void ClusterClient::refresh_status(const AdminClient& node) {
+void ClusterClient::refresh_status(const AdminClient* preferred_node) {
   MutexLock lock(mutex_);
   if (steady_clock::now() < refresh_time_ + kRefreshInterval) return;
   refresh_time_ = steady_clock::now();
+  const bool is_first_node_live = absl::c_any_of(status_.nodes(), [this](const server::NodeStatus& node) {
+    return node.node_id() == first_node_id_ && node.state() != server::kDownState;
+  });
   lock.unlock();
-  absl::StatusOr<server::ClusterStatus> status = node.fetch_status();
-  lock.lock();
-  if (status.ok() && status->shards_size() == kShardCount && status->cluster_id() == status_.cluster_id()) {
-    status_ = *std::move(status);
+  if (preferred_node != nullptr && load_status(*preferred_node)) return;
+  if (is_first_node_live && load_status(client_)) return;
+  std::vector<std::string> addresses = list_live_addresses();
+  absl::c_shuffle(addresses, std::random_device());
+  addresses.resize(std::min<size_t>(addresses.size(), kReplicaCount));
+  for (const std::string& text : addresses) {
+    const absl::StatusOr<cluster::Address> address = cluster::parse_address(text);
+    if (address.ok() && load_status(client_.select_node(*address))) return;
   }
+  // The name in --admin may now belong to another node.
+  if (!is_first_node_live) load_status(client_);
+}
+
+bool ClusterClient::load_status(const AdminClient& node) {
+  absl::StatusOr<server::ClusterStatus> status = node.fetch_status();
+  const MutexLock lock(mutex_);
+  if (!status.ok() || status->shards_size() != kShardCount || status->cluster_id() != status_.cluster_id())
+    return false;
+  status_ = *std::move(status);
+  return true;
 }
 
 }  // namespace tidemark::cli

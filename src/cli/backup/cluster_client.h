@@ -65,7 +65,8 @@ class ClusterClient {
 
   // The admin addresses of the members that were not down at the last refresh.
   [[nodiscard]] std::vector<std::string> list_live_addresses();
-  void refresh_status() { refresh_status(client_); }
+  // Reloads the members and the shard map from the first node that answers, unless that was tried recently.
+  void refresh_status(const AdminClient* preferred_node = nullptr);
 
  private:
   ClusterClient(AdminClient client, server::ClusterStatus status, Duration retry_period)
@@ -76,8 +77,8 @@ class ClusterClient {
   [[nodiscard]] ClockMicros compute_deadline() const;
   // Returns the admin address of the replica that failed least recently.
   std::string select_replica(const RequestTarget& target);
-  // Reloads the shard map from `node`, unless that was tried recently.
-  void refresh_status(const AdminClient& node);
+  // Returns whether `node` has supplied a status of this cluster.
+  bool load_status(const AdminClient& node);
 
   const AdminClient client_;
   const Duration retry_period_;
@@ -87,6 +88,7 @@ class ClusterClient {
   Mutex mutex_;
   server::ClusterStatus status_ ABSL_GUARDED_BY(mutex_);
   const uint32_t first_node_id_ = status_.reporting_node_id();
+  std::string first_region_ ABSL_GUARDED_BY(mutex_);  // Of that node, also after its removal.
   MonotonicTime refresh_time_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, MonotonicTime> failure_times_ ABSL_GUARDED_BY(mutex_);  // By admin address.
 };

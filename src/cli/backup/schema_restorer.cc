@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "backup/archive_schema.h"
 #include "backup/store.h"
 #include "catalog/descriptor_records.h"
 #include "cli/backup/parallel_steps.h"
@@ -32,6 +33,27 @@ bool has_same_attributes(const TableDescriptor& source, const TableDescriptor& t
   return absl::c_equal(source.attributes(), target.attributes(), [](const auto& left, const auto& right) {
     return left.SerializeAsString() == right.SerializeAsString();
   });
+}
+
+// An archive has a table's latest columns, which can be more than when an interrupted restore created `keyspace` and
+// `target`, which may be null. The restored rows precede those columns, so they are omitted.
+void remove_later_attributes(const KeyspaceDescriptor& keyspace, const TableDescriptor* target,
+                             TableDescriptor& table) {
+  auto& attributes = *table.mutable_attributes();
+  const auto uses_missing_type = [&](const catalog::Attribute& attribute) {
+    return absl::c_any_of(attribute.user_type_names(), [&](const std::string& name) {
+      return std::ranges::count(keyspace.user_types(), name, &catalog::UserType::name) == 0;
+    });
+  };
+  int count = static_cast<int>(absl::c_find_if(attributes, uses_missing_type) - attributes.begin());
+  if (target != nullptr) count = std::min(count, target->attributes_size());
+  backup::truncate_attributes(count, table);
+}
+
+std::map<std::pair<uint64_t, std::string>, const TableDescriptor*> index_tables(const backup::Schema& schema) {
+  std::map<std::pair<uint64_t, std::string>, const TableDescriptor*> tables;
+  for (const TableDescriptor& table : schema.tables()) tables[{table.keyspace_id(), table.name()}] = &table;
+  return tables;
 }
 
 backup::KeyspaceGuard make_guard(const std::string& keyspace_name, uint64_t keyspace_id) {
@@ -75,6 +97,7 @@ absl::StatusOr<TargetTables> SchemaRestorer::create_tables() {
   }
 
   changes.clear();
+  auto target_tables = index_tables(target_);
   for (const TableDescriptor& table : source_.tables()) {
     const KeyspaceDescriptor& keyspace = *target_keyspaces_.at(table.keyspace_id());
     if (get_phase(keyspace) != Phase::kLoading) continue;
@@ -82,6 +105,8 @@ absl::StatusOr<TargetTables> SchemaRestorer::create_tables() {
     TableDescriptor& created = *changes.back().mutable_create_table() = table;
     created.set_keyspace_name(keyspace.name());
     created.set_keyspace_id(keyspace.keyspace_id());
+    if (table.change_micros() > start_micros_)
+      remove_later_attributes(keyspace, target_tables[{keyspace.keyspace_id(), table.name()}], created);
   }
   // Concurrent requests then rarely meet in one keyspace, and so in one shard.
   std::vector<SchemaChange> shuffled_changes = changes;
@@ -89,10 +114,7 @@ absl::StatusOr<TargetTables> SchemaRestorer::create_tables() {
   TIDEMARK_RETURN_IF_ERROR(apply_changes("Creating tables", shuffled_changes));
   TIDEMARK_RETURN_IF_ERROR(load_target());
 
-  std::map<std::pair<uint64_t, std::string>, const TableDescriptor*> target_tables;
-  for (const TableDescriptor& table : target_.tables()) {
-    target_tables[{table.keyspace_id(), table.name()}] = &table;
-  }
+  target_tables = index_tables(target_);
   TargetTables tables;
   for (const SchemaChange& change : changes) {
     const TableDescriptor& table = change.create_table();

@@ -28,6 +28,7 @@ class SchemaRestorer {
                  bool returns_withdrawn_access)
       : client_(client),
         source_(manifest.schema()),
+        start_micros_(manifest.start_time_micros()),
         restore_id_(std::move(restore_id)),
         access_options_{manifest.start_time_micros(), returns_withdrawn_access} {}
 
@@ -60,6 +61,7 @@ class SchemaRestorer {
 
   ClusterClient& client_;
   const backup::Schema& source_;
+  const ClockMicros start_micros_;  // Of the backup.
   const std::string restore_id_;
   const AccessOptions access_options_;
   backup::Schema target_;

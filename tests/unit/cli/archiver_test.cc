@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "backup/backup_files.h"
 #include "backup/row_block.h"
 #include "backup/shard_file.h"
@@ -13,6 +15,8 @@
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 #include "model/token.h"
+#include "storage/rows/record_pieces.h"
+#include "storage/rows/snapshot_chunk.h"
 #include "support/memory_store.h"
 #include "support/task_queue.h"
 #include "support/temporary_directory.h"
@@ -737,6 +741,113 @@ TEST_F(ArchiverTest, PruningKeepsEveryTimeOfTheRequestedPeriod) {
   cluster_.now_micros += 300 * kSecond;
   run_rounds(1);
   EXPECT_EQ(count_objects("series-"), 0);
+}
+
+// F39. The table's descriptor has 100 KB.
+class TruncationArchiveTest : public ArchiverTest {
+ protected:
+  TruncationArchiveTest() { cluster_.schema.mutable_tables(0)->add_attributes()->set_name(std::string(100'000, 'c')); }
+
+  // Returns the time of each generation's row, whose key is its index.
+  std::vector<ClockMicros> truncate_repeatedly(int count) {
+    std::vector<ClockMicros> times;
+    for (int index = 0; index < count; ++index) {
+      cluster_.truncate_table(0);
+      times.push_back(write_row(std::to_string(index)));
+      if (index % 2 == 1) run_rounds(1);
+    }
+    return times;
+  }
+};
+
+TEST_F(TruncationArchiveTest, HeadStaysSmallAndEveryGenerationIsRestored) {
+  cluster_.record.set_active_format(format::kFormat6);
+  const std::vector<ClockMicros> times = truncate_repeatedly(14);
+  EXPECT_LT(store_.list_series("shop").value().at(0).ByteSizeLong(), 400'000);
+  restart_archiver();
+  run_rounds(1);
+  for (size_t index = 0; index < times.size(); ++index)
+    EXPECT_EQ(restore_keys(times[index]).value(), Keys({std::to_string(index)}));
+}
+
+// Release 0.6 would not read the objects.
+TEST_F(TruncationArchiveTest, Format5KeepsAllGenerationsInTheHead) {
+  truncate_repeatedly(6);
+  EXPECT_EQ(store_.list_series("shop").value().at(0).generations_size(), 7);
+  EXPECT_EQ(count_objects("generations-"), 0);
+}
+
+TEST_F(TruncationArchiveTest, PruningRemovesGenerationObjects) {
+  cluster_.record.set_active_format(format::kFormat6);
+  restart_archiver({.thread_count = 1, .base_interval_seconds = 30, .keep_seconds = 60});
+  const std::vector<ClockMicros> times = truncate_repeatedly(60);
+  EXPECT_LT(count_objects("generations-"), store_.list_series("shop").value().at(0).generation_object_count());
+  for (size_t index = times.size() - 8; index < times.size(); ++index)
+    EXPECT_EQ(restore_keys(times[index]).value(), Keys({std::to_string(index)}));
+}
+
+// F39. The keyspace "neighbor" fails beside "shop".
+class NeighborFailureTest : public ArchiverTest {
+ protected:
+  NeighborFailureTest() {
+    catalog::KeyspaceDescriptor& keyspace = *cluster_.schema.add_keyspaces() = cluster_.schema.keyspaces(0);
+    keyspace.set_name("neighbor");
+    keyspace.set_keyspace_id(kKeyspaceId + 1);
+    keyspace.clear_statement_times();  // It needs a base copy.
+    table_ = cluster_.schema.tables(0);
+    table_.set_keyspace_id(kKeyspaceId + 1);
+    table_.set_table_id(3000);
+    *cluster_.schema.add_tables() = table_;
+  }
+
+  void expect_isolated_failure(const std::string& message) {
+    const ClockMicros time_micros = write_row("a");
+    const ArchiveProgress progress = run_rounds(3);
+    EXPECT_THAT(progress.failures, ElementsAre(HasSubstr(message)));
+    EXPECT_EQ(std::tuple(progress.keyspace_count, progress.pending_keyspace_count, progress.failed_keyspace_count),
+              std::tuple(2, 1, 1));
+    EXPECT_FALSE(progress.has_due_base_copy);
+    EXPECT_EQ(restore_keys(time_micros).value(), Keys({"a"}));
+  }
+
+  void expect_recovery() {
+    cluster_.now_micros += 330 * kSecond;
+    const ArchiveProgress progress = run_rounds(3);
+    EXPECT_THAT(progress.failures, IsEmpty());
+    EXPECT_EQ(std::pair(progress.keyspace_count, progress.pending_keyspace_count), std::pair(size_t{2}, size_t{0}));
+    EXPECT_EQ(store_.list_series("neighbor").value().size(), 1);
+  }
+
+  catalog::TableDescriptor table_;
+};
+
+TEST_F(NeighborFailureTest, OversizedHeadSuspendsOnlyItsKeyspace) {
+  cluster_.schema.mutable_tables(1)->add_attributes()->set_name(std::string(size_t{97} << 20, 'c'));
+  expect_isolated_failure("keyspace neighbor is not archived");
+  *cluster_.schema.mutable_tables(1) = table_;
+  expect_recovery();
+}
+
+TEST_F(NeighborFailureTest, DamagedHeadSuspendsOnlyItsKeyspace) {
+  run_rounds(1);
+  const std::filesystem::path neighbor_directory = directory_.get_path() / "neighbor";
+  std::ofstream(std::filesystem::directory_iterator(neighbor_directory)->path() / "head") << "damaged";
+  restart_archiver();
+  expect_isolated_failure("the archive is damaged: neighbor/series-");
+  std::filesystem::remove_all(neighbor_directory);
+  expect_recovery();
+}
+
+TEST_F(NeighborFailureTest, UnreadableRowsFailOnlyTheBaseCopy) {
+  cluster_.before_read = [&](const backup::ArchiveReadRequest& request) {
+    const storage::KeyRange range = storage::get_store_range(ShardId{7}, catalog::get_store_name(table_));
+    return request.ranges(0).end_cursor() == storage::encode_record_cursor({.key = range.end})
+               ? absl::UnavailableError("damaged")
+               : absl::OkStatus();
+  };
+  expect_isolated_failure("the base copy of keyspace neighbor has failed: damaged");
+  cluster_.before_read = nullptr;
+  expect_recovery();
 }
 
 }  // namespace
