@@ -531,6 +531,9 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F32](bugs/F32-retention-change-discards-history.md) | A change of the retention discards the history since the last round | fixed | `ArchiverTest.AnotherRetentionContinuesTheSeries`, `RetentionEndTest`, `ArchiverTest.DropWithoutNoticeAfterTheHistoryHasEndedIsAGap` |
 | [F33](bugs/F33-restore-at-misorders-list-appends.md) | After `restore --at` into a cluster whose time is behind, appends are misordered | fixed | `ArchiverTest.BlocksHaveTheTimeOfTheRestore`, `ShardViewTest.BlockIsNotOlderThanItsCells` |
 | [F34](bugs/F34-restore-at-mixes-schemas.md) | `restore --at` combines contradicting schemas of different times | fixed | `ArchiveSchemaTest.OmitsTheDefinitionsThatReuseANameAfterTheTime` |
+| [F39](bugs/F39-truncations-stop-archiver.md) | One tenant's truncations end the archiver of all tenants | fixed | `TruncationArchiveTest` and `NeighborFailureTest` in `tests/unit/cli/archiver_test.cc` |
+| [F40](bugs/F40-archiver-stalls-after-replacements.md) | The archiver stalls once the nodes that it knew are replaced | fixed | `tests/regression/backup/test_archive_beside_changes.py::test_archiver_follows_the_replacement_of_every_node` |
+| [F41](bugs/F41-repeated-restore-fails-after-alter.md) | An interrupted `restore --at` cannot be repeated after `ALTER TABLE ADD` | fixed | `tests/regression/backup/test_archive_beside_changes.py::test_interrupted_restore_is_repeated_after_new_columns` |
 | [F45](bugs/F45-voided-entry-freezes-evicted-copy.md) | One unacknowledged write of an evicted node makes `recover` refuse | fixed | `VoidedEntryDoesNotFreezeEvictedCopy` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
 | [F64](bugs/F64-stalled-node-refuses-schema-agreement.md) | A stalled node refuses the schema agreement query, and a burst of drops stalls it | fixed | `SessionTest.TopologyQueryIsAnsweredAfterAStall`, `RoleChangeTest.TopologyQueryOutlastsTheAgeLimitOfItsQueue`, `DrainTest.BurstOfDropsRunsFewSurveysAtOnce` |
 | [F67](bugs/F67-abandoned-reservation-fails-list-edits.md) | After a short pause, list edits of uncontended rows fail for many seconds | fixed | `DelayedStatementTest.ReservationOfPausedCoordinatorFailsNoLaterStatement`, `BarrierTest.WriteIsRefusedAfterLeaseOfItsReservation` |
