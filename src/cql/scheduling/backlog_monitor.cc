@@ -20,6 +20,9 @@ constexpr size_t kMaxSampleCount = (kMaxRequestAge + 2 * kMinSheddingAge) / kSam
 // Rates that differ by less than this factor count as equal.
 constexpr double kRateTolerance = 1.125;
 constexpr Duration kForecastInterval = 1s;
+// At the age limit, an open loop at 1.02 times the capacity adds more than this share of its backlog in each period.
+constexpr int64_t kMinGrowthDivisor = 800;
+constexpr size_t kGrowthPeriodCount = 3;
 
 // By this fraction the limit of the lanes changes at most while the queue turns over once.
 constexpr double kLaneLengthGain = 0.25;
@@ -54,7 +57,8 @@ void BacklogMonitor::add_sample(Duration oldest_age, MonotonicTime now) {
   }
   samples_.push_back({now, answer_count_, std::exchange(unsampled_count_, 0)});
   if (oldest_age < kMinSheddingAge || samples_.size() <= 2 * kPeriodLength || is_shedding(now)) return;
-  if (oldest_age + kSampleInterval < kMaxRequestAge && !will_exceed_age_limit(now)) return;
+  const bool is_at_age_limit = oldest_age + kSampleInterval >= kMaxRequestAge;
+  if (!(is_at_age_limit && is_backlog_growing()) && !will_exceed_age_limit(now)) return;
   shedding_end_time_ = now + kMaxSheddingDuration;
   refusal_time_ = now;
 }
@@ -62,6 +66,25 @@ void BacklogMonitor::add_sample(Duration oldest_age, MonotonicTime now) {
 void BacklogMonitor::record_delay(Duration delay, size_t lane_count) {
   const double step = kLaneLengthGain / static_cast<double>(lane_count);
   max_lane_length_ = std::clamp(max_lane_length_ + (delay < kTargetDelay ? step : -step), 1.0, kMaxLaneLength);
+}
+
+// Whether the requests in flight have reached a new maximum in each of the last periods. Those of a closed loop do not,
+// however old they get.
+bool BacklogMonitor::is_backlog_growing() const {
+  if (complete_count_ <= kGrowthPeriodCount * kPeriodLength) return false;
+  auto sent_count = static_cast<int64_t>(arrival_count_ - unsampled_count_);
+  for (const Sample& sample : samples_) sent_count -= static_cast<int64_t>(sample.sent_count);
+  int64_t max_count = 0;
+  int64_t previous_max_count = 0;
+  for (size_t index = 0; index < complete_count_; ++index) {
+    sent_count += static_cast<int64_t>(samples_[index].sent_count);
+    max_count = std::max(max_count, sent_count - static_cast<int64_t>(samples_[index].answer_count));
+    const size_t later_count = complete_count_ - 1 - index;
+    if (later_count % kPeriodLength != 0) continue;
+    const int64_t growth = max_count - std::exchange(previous_max_count, max_count);
+    if (later_count < kGrowthPeriodCount * kPeriodLength && growth <= max_count / kMinGrowthDivisor) return false;
+  }
+  return true;
 }
 
 // Whether the requests in flight have increased in both periods without slowing down, and so fast that one which is

@@ -51,6 +51,7 @@ class BacklogMonitor {
     uint64_t sent_count = 0;  // Complete once all connections have been read that far.
   };
 
+  [[nodiscard]] bool is_backlog_growing() const;
   [[nodiscard]] bool will_exceed_age_limit(MonotonicTime now) const;
 
   uint64_t arrival_count_ = 0;

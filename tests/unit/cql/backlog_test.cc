@@ -27,6 +27,7 @@ class BacklogTest : public testing::Test, public SessionHarness {
     int refusal_count = 0;
     Duration max_success_latency{};
     Duration max_refusal_latency{};
+    Duration min_refusal_latency = Duration::max();
   };
 
   explicit BacklogTest(int capacity = kCapacity, AdmissionLimits limits = {})
@@ -54,7 +55,9 @@ class BacklogTest : public testing::Test, public SessionHarness {
         EXPECT_TRUE(is_success || frame.get_error_code() == ErrorCode::kOverloaded) << frame.body;
         ++(is_success ? totals.success_count : totals.refusal_count);
         Duration& max_latency = is_success ? totals.max_success_latency : totals.max_refusal_latency;
-        max_latency = std::max(max_latency, cluster.get_time() - send_times_.extract(frame.stream_id).mapped());
+        const Duration latency = cluster.get_time() - send_times_.extract(frame.stream_id).mapped();
+        max_latency = std::max(max_latency, latency);
+        if (!is_success) totals.min_refusal_latency = std::min(totals.min_refusal_latency, latency);
       }
     }
     return totals;
@@ -83,6 +86,21 @@ TEST_F(BacklogTest, ClosedLoopIsNotRefusedBelowTheAgeLimit) {
   EXPECT_EQ(totals.refusal_count, 0);
   EXPECT_GE(totals.success_count, 20 * kCapacity - kCapacityPerTick);
   EXPECT_GT(totals.max_success_latency, 6s);
+}
+
+TEST_F(BacklogTest, ClosedLoopAboveTheAgeLimitIsRefusedOnlyAtThatAge) {
+  const Totals totals = run_closed_loop(25s, 9000);
+  EXPECT_GT(totals.refusal_count, 0);
+  EXPECT_GE(totals.min_refusal_latency, kMaxRequestAge);
+  EXPECT_GE(totals.success_count, 25 * kCapacity - kCapacityPerTick);
+}
+
+TEST_F(BacklogTest, OpenLoopJustAboveTheCapacityIsShedAtTheAgeLimit) {
+  int tick_count = 0;
+  const auto get_send_count = [&] { return kCapacityPerTick + (tick_count++ % 4 == 0 ? 1 : 0); };
+  run_closed_loop(1s, 6500);
+  run_client(15s, get_send_count);
+  EXPECT_LE(run_client(2s, get_send_count).max_success_latency, BacklogMonitor::kMaxSheddingDelay);
 }
 
 // A loader's requests accumulate at the slowest of its nodes, at a rate that falls as the other nodes' share does.
