@@ -24,8 +24,9 @@ constexpr uint64_t kOpensSnapshot = 0x04;
 constexpr uint64_t kHasSnapshotId = 0x08;
 constexpr uint64_t kHasIndexLookups = 0x10;
 constexpr uint64_t kReadsIndexState = 0x20;
+constexpr uint64_t kHasTenantId = 0x40;
 
-constexpr size_t kInitialCapacityBytes = 127;
+constexpr size_t kInitialCapacityBytes = 191;
 
 // The cell selection and the extension are each sent as the start of a leading clustering range with one of these ends,
 // in this order. Such a range is empty, so a release that does not know it drops it and returns a valid result.
@@ -80,7 +81,7 @@ void append_extension(std::string& output, const ReadRequest& request) {
       (request.reads_newest_prefix ? kReadsNewestPrefix : 0) |
       (request.packed_collections.empty() ? 0 : kHasPackedCollections) | (request.opens_snapshot ? kOpensSnapshot : 0) |
       (request.snapshot_id != 0 ? kHasSnapshotId : 0) | (request.index_lookups.empty() ? 0 : kHasIndexLookups) |
-      (request.reads_index_state ? kReadsIndexState : 0);
+      (request.reads_index_state ? kReadsIndexState : 0) | (request.tenant_id != TenantId{} ? kHasTenantId : 0);
   if (flags != 0) append_varint(extension, flags);
   if (!request.packed_collections.empty()) append_varint(extension, request.packed_collections.size());
   for (const PackedCollection& collection : request.packed_collections)
@@ -93,6 +94,7 @@ void append_extension(std::string& output, const ReadRequest& request) {
     append_sized(extension, lookup.start_term);
     append_sized(extension, lookup.end_term);
   }
+  if (request.tenant_id != TenantId{}) append_fixed(extension, to_underlying(request.tenant_id));
   append_sized(output, extension);
   append_sized(output, kExtensionEnd);
 }
@@ -118,6 +120,7 @@ bool read_extension(std::string_view extension, ReadRequest& request) {
                                      std::string(reader.read_sized()), std::string(reader.read_sized())});
   }
   request.reads_index_state = !request.index_lookups.empty() && (flags & kReadsIndexState) != 0;
+  if ((flags & kHasTenantId) != 0) request.tenant_id = TenantId{reader.read_fixed<uint64_t>()};
   return reader.is_ok();
 }
 
@@ -129,7 +132,7 @@ void append_ranges(std::string& output, const ReadRequest& request) {
   const bool has_extension = !request.list_ranges.empty() || request.reads_newest_prefix ||
                              !request.packed_collections.empty() || request.opens_snapshot ||
                              request.snapshot_id != 0 || !request.index_lookups.empty() ||
-                             starts_with_carrier(kExtensionEnd);
+                             request.tenant_id != TenantId{} || starts_with_carrier(kExtensionEnd);
   const size_t carrier_count = (has_selection ? 1 : 0) + (has_extension ? 1 : 0);
   const bool needs_unbounded_range = carrier_count > 0 && request.ranges.empty();
   append_varint(output, request.ranges.size() + carrier_count + (needs_unbounded_range ? 1 : 0));

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/tenant_id.h"
 #include "model/cell_position.h"
 #include "model/row_key.h"
 #include "model/store_name.h"
@@ -18,6 +19,7 @@
 namespace tidemark {
 
 inline constexpr uint32_t kNoRowLimit = std::numeric_limits<uint32_t>::max();
+inline constexpr uint32_t kDeadRowLimit = 10000;
 
 // What a cell counts toward the limits of a row and of a write: about its memory once it is decoded.
 inline constexpr size_t kCellOverheadBytes = 64;
@@ -108,13 +110,15 @@ struct ReadRequest {
   // that are examined without yielding a live row.
   uint32_t row_limit = kNoRowLimit;
   uint32_t byte_limit = uint32_t{1} << 20;
-  uint32_t dead_row_limit = 10000;
+  uint32_t dead_row_limit = kDeadRowLimit;
 
   uint32_t partition_row_limit = kNoRowLimit;  // Nonzero. Counted across pages.
 
   ClockMicros now_micros = 0;  // The coordinator's time, at which expiry is evaluated.
 
   std::string revision_guards;  // See model/revision_floor.h.
+
+  TenantId tenant_id{};  // A replica of release 0.6 ignores it.
 
   bool operator==(const ReadRequest&) const = default;
 };

@@ -31,8 +31,11 @@ enum class PhaseResult : uint8_t {
 // The two Paxos phases of one ballot, each of which takes one round trip to the nearest peer. Runs on a replica.
 class Ballot : public std::enable_shared_from_this<Ballot> {
  public:
-  Ballot(const Environment& environment, ShardId shard_id, std::string instance_key, const Version& version)
-      : environment_(environment), shard_id_(shard_id), instance_key_(std::move(instance_key)), version_(version) {}
+  Ballot(const Environment& environment, ShardId shard_id, std::string instance_key, TenantId tenant_id,
+         const Version& version)
+      : environment_(environment), shard_id_(shard_id), instance_key_(std::move(instance_key)), version_(version) {
+    accept_request_.mutable_accept()->set_tenant_id(to_underlying(tenant_id));
+  }
 
   // Sets the ballot of `prepare`.
   void run_prepare(Prepare prepare, Callback<PhaseResult> on_done);

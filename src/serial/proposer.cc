@@ -47,8 +47,8 @@ void Proposer::submit_operation(ShardId shard_id, const std::string& instance_ke
     ++pending_counts_[header->store_name.table_id];
   const size_t size_bytes = estimate_memory_bytes(pending.operation);
   ByteBudget& budget = size_bytes > kMaxSmallOperationBytes ? large_operation_budget_ : small_operation_budget_;
-  if (budget.is_exhausted()) return answer_operation(pending, OperationResult::OVERLOADED);
-  pending.charge = budget.charge_bytes(size_bytes);
+  if (budget.is_exhausted(pending.get_tenant_id())) return answer_operation(pending, OperationResult::OVERLOADED);
+  pending.charge = budget.charge_bytes(pending.get_tenant_id(), size_bytes);
 
   if (pending.operation.needs_idle_partition() && !is_idle(shard_id, instance_key))
     return answer_operation(pending, OperationResult::BUSY);
@@ -91,11 +91,12 @@ void Proposer::settle_instance(ShardId shard_id, const std::string& instance_key
 // undo that write, and these rows let it answer "not applied" instead of failing.
 void Proposer::read_arrival_rows(ShardId shard_id, PendingOperation& pending) {
   absl::StatusOr<ReadRequest> request = decode_read_request(pending.operation.read_request());
-  if (!request.ok() || arrival_row_budget_.is_exhausted()) return;
+  if (!request.ok() || arrival_row_budget_.is_exhausted(pending.get_tenant_id())) return;
   request->now_micros = std::max<ClockMicros>(environment_.read_clock().value_or(0), pending.operation.min_micros());
   request->byte_limit = request->row_cost_limit = kMaxArrivalRowBytes;
   pending.arrival_rows = std::make_shared<ArrivalRows>();
-  pending.arrival_rows->charge = arrival_row_budget_.charge_bytes(size_t{2} * kMaxArrivalRowBytes);
+  pending.arrival_rows->charge =
+      arrival_row_budget_.charge_bytes(pending.get_tenant_id(), size_t{2} * kMaxArrivalRowBytes);
   environment_.shard_client.read_rows(
       shard_id, replication::ReadLevel::kStrong, encode_read_request(*request),
       [arrival_rows = pending.arrival_rows, request = *request](replication::ReadResult result) {

@@ -110,6 +110,8 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
     reservation.set_commutation_class(request_.commutation_class);
     if (request_.raises_barrier) add_barrier(partition_indexes, call);
     const auto& shard = shards_.emplace_back(std::make_shared<ShardReservation>(client_, shard_id, call));
+    const uint64_t table_id = request_.partitions[partition_indexes.front()].store_name.table_id;
+    reservation.set_tenant_id(to_underlying(select_tenant_id(request_.tenant_id, table_id)));
     if (request_.meets_claims) {
       reservation.mutable_sender()->set_writer_id(request_.version.writer_id);
       reservation.mutable_sender()->set_connection_id(request_.connection_id);

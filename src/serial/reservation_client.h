@@ -16,6 +16,7 @@ struct ReservationRequest {
   std::vector<PartitionCells> partitions;
   bool meets_claims = false;    // See Reservation::sender.
   bool raises_barrier = false;  // For each read_footprint. Requires format 5.
+  TenantId tenant_id{};
 };
 
 struct ReservationResult {

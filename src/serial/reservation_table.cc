@@ -12,7 +12,7 @@
 namespace tidemark::serial {
 namespace {
 
-constexpr size_t kEntryOverheadBytes = 216;
+constexpr size_t kEntryOverheadBytes = 224;
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 // No write with a lower version can start after this time.
 constexpr Duration kFinishedReaderLifetime = replication::Options{}.closed_timestamp_lag;
@@ -67,7 +67,8 @@ AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_
         has_conflict(find_versions(finished_readers_, shard_id, version_micros + 1), false)) {
       return AcceptorReply::OVERTAKEN;
     }
-    if (budget_.is_exhausted()) return AcceptorReply::OVERLOADED;
+    const TenantId tenant_id{reservation.tenant_id()};
+    if (budget_.is_exhausted(tenant_id)) return AcceptorReply::OVERLOADED;
     for (Reservation::Partition partition : reservation.partitions()) {
       append_sized(entry.partitions, partition.instance_key());
       partition.clear_instance_key();
@@ -75,7 +76,7 @@ AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_
     }
     if (reservation.has_sender())
       entry.sender.emplace(reservation.sender().writer_id(), reservation.sender().connection_id());
-    entry.charge = budget_.charge_bytes(kEntryOverheadBytes + entry.partitions.capacity());
+    entry.charge = budget_.charge_bytes(tenant_id, kEntryOverheadBytes + entry.partitions.capacity());
     entries_.emplace(key, std::move(entry));
     schedule_expiry();
   }

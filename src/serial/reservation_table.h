@@ -6,9 +6,9 @@
 #include <string>
 #include <tuple>
 
+#include "base/byte_budget.h"
 #include "base/ids.h"
 #include "base/scheduler.h"
-#include "serial/byte_budget.h"
 #include "serial/serial.pb.h"
 
 namespace tidemark::serial {

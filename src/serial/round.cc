@@ -102,10 +102,10 @@ class Round : public std::enable_shared_from_this<Round> {
       clock_micros = std::max<ClockMicros>(clock_micros, pending.operation.min_micros());
       if (pending.has_read_later_write) clock_micros = std::max(clock_micros, barrier_end_micros);
     }
-    ballot_ =
-        std::make_shared<Ballot>(environment_, input_.shard_id, input_.instance_key,
-                                 Version{.clock_micros = clock_micros,
-                                         .writer_id = make_ballot_writer_id(environment_.scheduler.generate_random())});
+    ballot_ = std::make_shared<Ballot>(
+        environment_, input_.shard_id, input_.instance_key, input_.operations.front().get_tenant_id(),
+        Version{.clock_micros = clock_micros,
+                .writer_id = make_ballot_writer_id(environment_.scheduler.generate_random())});
     first_phase_.add_operation();
     const std::optional<replication::PartitionHash> partition = find_written_partition(input_.operations);
     if (environment_.format_gate.is_active(format::kFormat5)) barrier_partition_ = partition;
@@ -328,10 +328,10 @@ class Round : public std::enable_shared_from_this<Round> {
     }
     if (const auto error = find_read_error(pending.operation, request, result)) {
       pending.result.emplace().set_code(*error);
-    } else if (result.rows.size() >= kMinRefusedRowBytes && row_budget_.is_exhausted()) {
+    } else if (result.rows.size() >= kMinRefusedRowBytes && row_budget_.is_exhausted(pending.get_tenant_id())) {
       pending.result.emplace().set_code(OperationResult::OVERLOADED);
     } else {
-      row_charges_.push_back(row_budget_.charge_bytes(result.rows.size()));
+      row_charges_.push_back(row_budget_.charge_bytes(pending.get_tenant_id(), result.rows.size()));
       builder_->add_rows(pending.operation, request, std::move(result.rows));
     }
     read_rows_from(index + 1);

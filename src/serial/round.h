@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_budget.h"
 #include "serial/ballot.h"
-#include "serial/byte_budget.h"
 #include "serial/environment.h"
 #include "serial/reservation_table.h"
 #include "serial/serial.pb.h"
@@ -22,6 +22,8 @@ struct ArrivalRows {
 
 // An operation that a proposer has yet to answer.
 struct PendingOperation {
+  [[nodiscard]] TenantId get_tenant_id() const { return TenantId{operation.tenant_id()}; }
+
   Operation operation;  // Without a read request, it only causes a round.
   Callback<std::string> reply;
   bool is_local = false;              // This node is its coordinator.

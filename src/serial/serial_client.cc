@@ -272,6 +272,7 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   Operation& operation = *call.mutable_operation();
   operation.set_id(scheduler.generate_random());
   operation.set_read_request(encode_read_request(read));
+  operation.set_tenant_id(to_underlying(select_tenant_id(read.tenant_id, read.store_name.table_id)));
   operation.set_condition(std::move(request.condition));
   operation.set_mutation(std::move(request.mutation));
   if (request.start_version != Version{}) operation.set_start_version(encode_version(request.start_version));

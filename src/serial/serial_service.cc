@@ -30,13 +30,15 @@ void SerialService::handle_call(replication::LocalReplica& replica, NodeId calle
                                         caller_id, std::move(*request.mutable_operation()), std::move(reply));
     case Request::kPrepare:
       return start_prepare(replica, request, std::move(reply));
-    case Request::kAccept:
+    case Request::kAccept: {
       if (request.accept().has_first_vote_epoch())
         return cast_second_vote(replica.get_shard_id(), std::move(request), std::move(reply));
-      if (decision_budget_.is_exhausted()) return reply(AcceptorReply().SerializeAsString());
+      const TenantId tenant_id{request.accept().tenant_id()};
+      if (decision_budget_.is_exhausted(tenant_id)) return reply(AcceptorReply().SerializeAsString());
       return handle_accept(replica, request.instance_key(), request.accept(),
-                           [charge = decision_budget_.charge_bytes(payload.size()),
+                           [charge = decision_budget_.charge_bytes(tenant_id, payload.size()),
                             reply = std::move(reply)](std::string vote) mutable { reply(std::move(vote)); });
+    }
     case Request::CALL_NOT_SET:
       return;
   }

@@ -90,7 +90,8 @@ class ConditionalExecution final : public Execution {
     declare_accesses(attempt);
     TIDEMARK_CO_RETURN_IF_ERROR(check_declared_accesses(*schema));
     const size_t size_bytes = attempt.condition_set.size() + attempt.mutation.size();
-    if (!work_.try_reserve_state(size_bytes)) co_return co_await handle_failure(Outcome::kOverloaded);
+    if (!work_.try_reserve_state(size_bytes + attempt.mutations.get_index_entry_bytes()))
+      co_return co_await handle_failure(Outcome::kOverloaded);
     if (std::ranges::any_of(list_rows_, [](const auto& row) { return !row.second; })) co_return co_await read_lists();
     if (size_bytes > kMaxOperationBytes) {
       co_return make_invalid_error("The conditions and changes of a conditional write have {} bytes; the limit is {}",
@@ -157,6 +158,7 @@ class ConditionalExecution final : public Execution {
     work_.try_start_list_accesses(accesses_, nullptr);
     read_request_ = attempt.conditions.make_read_request(attempt.partition_key, list_rows_);
     if (skips_first_rows_ && read_request_.ranges.empty()) read_request_.ranges = {make_row_range("")};
+    read_request_.tenant_id = work_.get_tenant_id();
     read_request_.revision_guards = make_revision_guards(attempt.schema.store_name);
     work_.sample_partition(attempt.schema, attempt.partition_key);
   }

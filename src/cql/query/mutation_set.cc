@@ -5,6 +5,7 @@
 #include "cql/types/json.h"
 #include "model/explicit_timestamp.h"
 #include "model/read_result.h"
+#include "model/secondary_index.h"
 #include "model/token.h"
 
 namespace tidemark::cql {
@@ -27,6 +28,22 @@ size_t estimate_work_bytes(const EvaluatedOperation& evaluated) {
   const size_t value_bytes = evaluated.key.bytes.size() + evaluated.value.bytes.size();
   const bool is_copied = !evaluated.operation->column->type->is_multi_cell();
   return Evaluator::kWorkBytesPerValue + (is_copied ? value_bytes / Evaluator::kCopiedBytesPerWorkByte : value_bytes);
+}
+
+// `key_bytes` is the size of the row's primary key, which each entry repeats.
+size_t estimate_index_entry_bytes(const TableSchema& schema, const EvaluatedOperation& evaluated, size_t key_bytes) {
+  constexpr size_t kEntryOverheadBytes = 160;  // In the write buffers of a replica.
+  using Kind = ColumnOperation::Kind;
+  const ColumnOperation& operation = *evaluated.operation;
+  const size_t index_count = std::ranges::count_if(schema.secondary_indexes, [&](const SecondaryIndex& index) {
+    return index.index_id && index.column_index == operation.column->index;
+  });
+  if (index_count == 0 || !evaluated.value.is_present() || operation.kind == Kind::kRemove) return 0;
+  const bool has_elements = operation.column->type->is_multi_cell() && operation.kind != Kind::kSetElement;
+  const size_t cell_count = has_elements ? count_components(*operation.value.type, evaluated.value.bytes) : 1;
+  const size_t term_bytes =
+      std::min(evaluated.key.bytes.size() + evaluated.value.bytes.size(), cell_count * kMaxTermBytes);
+  return index_count * (cell_count * (kEntryOverheadBytes + key_bytes) + term_bytes);
 }
 
 // Without the table id, which changes if the table is created again while the request waits (K870).
@@ -402,6 +419,10 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
     RowWriter writer(partition, &key, scales, write.ttl_seconds, evaluator_, list_rows_);
     if (write.plan.kind == WriteKind::kInsert) writer.set_row_marker();
     apply_operations(writer, operations.subspan(static_count));
+    if (write.plan.schema->secondary_indexes.empty() || !evaluator_.get_status().ok()) continue;
+    for (const EvaluatedOperation& operation : operations.subspan(static_count))
+      index_entry_bytes_ +=
+          estimate_index_entry_bytes(*write.plan.schema, operation, partition.key.size() + key.size());
   }
 }
 

@@ -220,6 +220,7 @@ class SelectExecution final : public Execution {
 
   void start_page() {
     evaluator_->clear_values();
+    request_.tenant_id = work_.get_tenant_id();
     request_.revision_guards = make_revision_guards(request_.store_name);
     results_.clear();
     restart_token_.reset();
@@ -320,6 +321,10 @@ class SelectExecution final : public Execution {
     }
     request_.row_limit = builder_->get_read_row_limit();
     request_.byte_limit = static_cast<uint32_t>(kReadBudgetBytes / count);
+    // A round of look-ups examines no more rows than one of a scan.
+    request_.dead_row_limit = looks_up_all_shards()
+                                  ? kDeadRowLimit * kMaxParallelReadCount / std::max(count, kMaxParallelReadCount)
+                                  : kDeadRowLimit;
     const size_t max_row_bytes = context_.memory.limits.max_row_bytes;
     request_.row_cost_limit = static_cast<uint32_t>(
         has_large_rows_ && count == 1 ? max_row_bytes : std::min<size_t>(max_row_bytes, request_.byte_limit));

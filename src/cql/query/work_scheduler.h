@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/coroutine.h"
+#include "base/tenant_id.h"
 #include "clock/version_clock.h"
 #include "cql/query/list_access.h"
 #include "cql/query/memory_queue.h"
@@ -37,6 +38,8 @@ class WorkScheduler {
 
   // Debits the request's tenant for work that the sizes of the request and of its response do not show.
   virtual void charge_cost(int64_t cost) = 0;
+
+  [[nodiscard]] virtual TenantId get_tenant_id() const { return {}; }
 
   // Whether the request may start more work in the current task. If not, it continues with schedule_step.
   [[nodiscard]] virtual bool has_credit() const = 0;

@@ -32,15 +32,17 @@ constexpr Duration kReplicationWait = std::chrono::milliseconds(500);
 // A request that takes this long to reach its mutations has waited, for example for a descriptor.
 constexpr Duration kMinSuspensionTime = std::chrono::milliseconds(20);
 
-constexpr size_t kMinHeldBytes = size_t{128} << 10;
-
-// Omits the overhead of rows and partitions for one row or a small write.
-size_t estimate_held_bytes(MutationSet& mutations) {
+// What the write occupies in its coordinator and its replicas. The request's own count covers one row.
+size_t estimate_held_bytes(MutationSet& mutations, bool is_logged) {
   constexpr size_t kBytesPerPartition = 512;
-  constexpr size_t kBytesPerRow = 128;  // In the write buffers of a replica.
-  const size_t size_bytes = mutations.get_size_bytes() + kBytesPerRow * mutations.get_row_count() +
-                            kBytesPerPartition * mutations.get_partitions().size();
-  return mutations.get_row_count() > 1 && size_bytes >= kMinHeldBytes ? size_bytes : mutations.get_size_bytes();
+  constexpr size_t kBytesPerIntent = 512;  // With its reservation.
+  constexpr size_t kBytesPerRow = 128;     // In the write buffers of a replica.
+  const size_t size_bytes = mutations.get_size_bytes() + mutations.get_index_entry_bytes();
+  if (mutations.get_row_count() <= 1) return size_bytes;
+  const size_t partition_count = mutations.get_partitions().size();
+  const size_t intent_count = is_logged && partition_count > 1 ? std::min(partition_count, kShardCount) : 0;
+  return size_bytes + kBytesPerRow * mutations.get_row_count() + kBytesPerPartition * partition_count +
+         kBytesPerIntent * intent_count;
 }
 
 // Removals by value commute with each other, and so do updates by index that shift no index through an expiry.
@@ -105,7 +107,7 @@ class WriteExecution final : public Execution {
     charge_evaluation();
     if (get_partitions().size() != 1 || !check_evaluation().ok() || needs_reservation() ||
         !work_.try_start_list_accesses(list_accesses(), nullptr) ||
-        !work_.try_reserve_state(estimate_held_bytes(evaluation_->mutations)) || !try_order_write()) {
+        !work_.try_reserve_state(estimate_held_bytes(evaluation_->mutations, is_logged_)) || !try_order_write()) {
       return false;
     }
     batch::Part part = finish_guarded_part(get_partitions().front());
@@ -226,7 +228,7 @@ class WriteExecution final : public Execution {
       }
       is_single_partition_ = get_partitions().size() <= 1;
       TIDEMARK_CO_RETURN_IF_ERROR(check_evaluation());
-      mutation_bytes_ = estimate_held_bytes(evaluation_->mutations);
+      mutation_bytes_ = estimate_held_bytes(evaluation_->mutations, is_logged_);
       const ListAccesses accesses = list_accesses();
       const bool is_in_order = work_.try_start_list_accesses(accesses, nullptr);
       if (is_in_order && work_.try_reserve_state(mutation_bytes_)) co_return absl::OkStatus();
@@ -394,6 +396,7 @@ class WriteExecution final : public Execution {
   Coroutine<absl::Status> reserve_cells() {
     serial::ReservationRequest request{assigned_.version, find_commutation_class(evaluation_->mutations),
                                        assigned_.start.connection_id};
+    request.tenant_id = work_.get_tenant_id();
     request.meets_claims = !assigned_.has_uncertain_arrival();
     for (const PartitionWrite& partition : get_partitions()) {
       if (!reserved_stores_.contains(partition.store_name))
@@ -530,14 +533,15 @@ class WriteExecution final : public Execution {
                                            std::map<StoreName, std::vector<CellRange>>& list_cells) const {
     const bool is_static = !key.clustering_key;
     if (!list_cells.contains(key.store_name)) list_cells[key.store_name] = select_list_cells(key.store_name);
-    const ReadRequest request{.store_name = key.store_name,
-                              .partition_key = key.partition_key,
-                              .ranges = {make_row_range(key.clustering_key.value_or(""))},
-                              .reads_static_cells = is_static,
-                              .returns_static_only_rows = is_static,
-                              .cell_ranges = list_cells[key.store_name],
-                              .row_cost_limit = get_list_row_limit(),
-                              .now_micros = assigned_.version.clock_micros};
+    ReadRequest request{.store_name = key.store_name,
+                        .partition_key = key.partition_key,
+                        .ranges = {make_row_range(key.clustering_key.value_or(""))},
+                        .reads_static_cells = is_static,
+                        .returns_static_only_rows = is_static,
+                        .cell_ranges = list_cells[key.store_name],
+                        .row_cost_limit = get_list_row_limit(),
+                        .now_micros = assigned_.version.clock_micros};
+    request.tenant_id = work_.get_tenant_id();
     return encode_read_request(request);
   }
 

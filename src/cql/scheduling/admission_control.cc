@@ -192,6 +192,9 @@ bool AdmissionControl::try_grow_request(ScheduledRequest& request, size_t size_b
     return true;
   }
   request.built_bytes = size_bytes - request.get_size_bytes();
+  // At once, so that the rest of a burst waits in the tenant's queue, and not for memory after its start.
+  ResponseEstimate& estimate = get_response_estimate(request);
+  estimate.size_bytes = std::max(estimate.size_bytes, request.built_bytes);
   const size_t charged_bytes = std::min(size_bytes, get_max_charged_bytes());
   if (charged_bytes <= request.running_bytes + uncounted_bytes) return true;
   Tenant& tenant = *request.tenant;

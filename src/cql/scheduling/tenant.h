@@ -11,6 +11,7 @@
 
 #include "base/mutex.h"
 #include "base/scheduler.h"
+#include "base/tenant_id.h"
 #include "catalog/descriptors.pb.h"
 #include "cql/scheduling/backlog_monitor.h"
 #include "cql/scheduling/limits.h"
@@ -65,6 +66,7 @@ struct Tenant {
   std::string name;  // "role:NAME", "keyspace:NAME", or kSystemTenantName.
   std::shared_ptr<TenantAccount> account;
   TenantQuotas quotas;
+  TenantId id{};
 
   RequestQueue queue;
   size_t queued_bytes = 0;

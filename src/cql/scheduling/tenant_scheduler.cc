@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "cql/error.h"
+#include "model/token.h"
 
 namespace tidemark::cql {
 namespace {
@@ -126,7 +127,10 @@ TenantScheduler::~TenantScheduler() {
 
 const std::shared_ptr<Tenant>& TenantScheduler::get_tenant(const std::string& name) {
   std::shared_ptr<Tenant>& tenant = tenants_[name];
-  if (tenant == nullptr) tenant = std::make_shared<Tenant>(Tenant{name, accounts_.get_account(name), default_quotas_});
+  if (tenant == nullptr) {
+    const TenantId id{static_cast<uint64_t>(compute_token(name))};
+    tenant = std::make_shared<Tenant>(Tenant{name, accounts_.get_account(name), default_quotas_, id});
+  }
   return tenant;
 }
 

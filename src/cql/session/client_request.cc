@@ -174,6 +174,8 @@ void ClientRequest::sample_partition(const TableSchema& table, std::string_view 
   if (std::exchange(is_sampled, false)) client->loop.hot_key_sampler.count_partition(table, partition_key);
 }
 
+TenantId ClientRequest::get_tenant_id() const { return tenant->id; }
+
 bool ClientRequest::has_credit() const { return tenant->credit > 0; }
 
 void ClientRequest::schedule_step(Task step) { client->loop.tenant_scheduler.schedule_step(tenant, std::move(step)); }

@@ -75,6 +75,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   void prefetch_state() const override;
   void charge_cost(int64_t cost) override;
   void sample_partition(const TableSchema& table, std::string_view partition_key) override;
+  [[nodiscard]] TenantId get_tenant_id() const override;
   [[nodiscard]] bool has_credit() const override;
   void schedule_step(Task step) override;
   void run_on_worker(Task computation, Task on_done) override;

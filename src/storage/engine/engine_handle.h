@@ -107,6 +107,7 @@ class EngineHandle final : public MergingStore {
 
   void remove_index_keys(ShardId shard_id, const KeyRange& range) override { pipeline_.remove_range(shard_id, range); }
   void run_index_step(ShardId shard_id, IndexStep step, Callback<bool> on_done) override;
+  [[nodiscard]] bool is_nearly_overloaded() const override { return pipeline_.is_nearly_overloaded(); }
   void schedule_index_task(Duration delay, Task task) override { channel_.schedule_task(delay, std::move(task)); }
   [[nodiscard]] MonotonicTime get_time() const override { return channel_.get_time(); }
 

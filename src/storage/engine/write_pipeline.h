@@ -90,6 +90,12 @@ class WritePipeline {
     return open_bytes_ + sealed_bytes_ > budget.write_buffer_bytes + budget.sealed_buffer_bytes ||
            engine_.refuses_writes();
   }
+  // Also counts the mutation that is being applied.
+  [[nodiscard]] bool is_nearly_overloaded() const {
+    constexpr double kMaxPressure = 0.8;  // The pacing of clients then allows each tenant under 1 MiB/s on a loop.
+    return std::max(engine_.get_write_pressure().get_value(),
+                    compute_buffer_pressure(open_bytes_ + sealed_bytes_, engine_.get_budget())) > kMaxPressure;
+  }
   [[nodiscard]] bool is_congested() const {
     constexpr double kMaxPressure = 0.25;  // Up to it, the pacing of clients is mild.
     return engine_.get_write_pressure().get_value() > kMaxPressure || is_overloaded();

@@ -15,8 +15,9 @@ struct ResolvedLookup {
 };
 using ResolvedLookups = std::vector<ResolvedLookup>;
 
-// As read_page, but examines only the rows that have an entry of one lookup, unless all lookups are ranges with very
-// many. Its resume positions are those of read_page, so any replica can continue the read with or without an index.
+// As read_page, and at no more than about its cost, but examines only the rows that have an entry of one lookup. It
+// scans where most rows have one, or if all lookups are ranges with very many. Its resume positions are those of
+// read_page, so any replica can continue the read with or without an index.
 absl::StatusOr<std::string> read_indexed_page(RecordSource& source, ShardId shard_id, const ReadRequest& request,
                                               ResolvedLookups& lookups);
 

@@ -13,6 +13,10 @@ constexpr size_t kMaxStartCount = 128;
 constexpr int kPauseFactor = 3;
 constexpr Duration kMaxPause = std::chrono::seconds(1);
 constexpr size_t kEntryOverheadBytes = 128;  // In a write buffer.
+// A store that is nearly overloaded still takes this much of a write's entries, and this many times its records.
+constexpr size_t kMinWriteEntryBytes = size_t{8} << 10;
+constexpr size_t kMinAmplification = 8;
+constexpr size_t kMaxDeferredRowCount = 64;  // Of one index in one shard.
 
 }  // namespace
 
@@ -57,6 +61,7 @@ void IndexSet::handle_record(ShardId shard_id, const StoreName& store_name, Reco
   }
   const auto table = tables.find(store_name.table_id);
   if (table == tables.end()) return;
+  write_record_bytes_ += kEntryOverheadBytes + key.size() + record.size();
   for (IndexState& state : table->second.indexes) {
     if (!state.is_suspended) add_entries(state, kind, key, record);
   }
@@ -65,17 +70,51 @@ void IndexSet::handle_record(ShardId shard_id, const StoreName& store_name, Reco
 void IndexSet::add_entries(IndexState& state, RecordKind kind, std::string_view key, std::string_view record) {
   const ShardId shard_id = state.index.shard_id;
   uint64_t entry_count = 0;
+  bool has_room = true;
   const auto add_entry = [&](const std::string& entry_key) {
+    has_room = has_entry_room();
+    if (!has_room) return false;
     storage_.merge_index_entry(shard_id, entry_key);
     ++entry_count;
     write_entry_bytes_ += kEntryOverheadBytes + entry_key.size();
-    return write_entry_bytes_ <= options_.max_write_entry_bytes;
+    return true;
   };
-  if (kind == RecordKind::kRow && !state.index.visit_entries(key, record, add_entry)) return suspend_index(state);
+  if (kind == RecordKind::kRow && !state.index.visit_entries(key, record, add_entry))
+    return has_room ? suspend_index(state) : defer_row(state, key);
   state.change_count += std::max<uint64_t>(entry_count, 1);
   if (!state.is_built || state.change_count < std::max(state.entry_count, options_.min_sweep_change_count)) return;
   state.change_count = 0;
   add_pass(state.index, Kind::kSampledSweep);
+}
+
+bool IndexSet::has_entry_room() const {
+  if (write_entry_bytes_ > options_.max_write_entry_bytes) return false;
+  return write_entry_bytes_ <= kMinWriteEntryBytes + kMinAmplification * write_record_bytes_ ||
+         !storage_.is_nearly_overloaded();
+}
+
+// Leaves the row to a backfill of only such rows, until whose end the index counts as unbuilt.
+void IndexSet::defer_row(IndexState& state, std::string_view key) {
+  const ShardIndex& index = state.index;
+  const PassKey pass_key{index.table_id, Kind::kBackfill, index.shard_id, index.index_id};
+  std::vector<std::string> row_keys;
+  if (!state.is_built) {
+    const auto running = passes_.find(pass_key);
+    if (running != passes_.end() && running->second != nullptr) row_keys = running->second->row_keys;
+    if (row_keys.empty() || row_keys.size() == kMaxDeferredRowCount) return suspend_index(state);
+  }
+  const TenantId tenant_id{index.table_id};
+  if (deferral_budget_.is_exhausted(tenant_id)) return suspend_index(state);
+  if (std::ranges::count(row_keys, key) == 0) row_keys.emplace_back(key);
+  size_t size_bytes = sizeof(IndexPass);
+  for (const std::string& row_key : row_keys) size_bytes += sizeof(std::string) + row_key.size();
+  state.deferral_charge = deferral_budget_.charge_bytes(tenant_id, size_bytes);
+  storage_.merge_index_entry(index.shard_id, index.make_prefix());
+  state.is_built = false;
+  cancel_passes(index);
+  passes_[pass_key] =
+      std::make_shared<IndexPass>(IndexPass::create_row_backfill(index, std::move(row_keys), state.entry_count));
+  schedule_step({});
 }
 
 // The marker cannot be removed within a mutation, which must be stored in one batch.
@@ -270,6 +309,7 @@ void IndexSet::finish_step(const PassKey& key, const std::shared_ptr<IndexPass>&
   passes_.erase(current);
   if (pass->kind == Kind::kPartialSweep) return;
   IndexState& state = *find_index(pass->index.shard_id, pass->index.table_id, pass->index.index_id);
+  state.deferral_charge = nullptr;
   state.is_suspended = pass->has_omitted_entries;
   state.is_built = !state.is_suspended;
   if (state.is_suspended) return remove_index_keys(state.index);

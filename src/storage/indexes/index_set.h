@@ -6,6 +6,7 @@
 #include <map>
 #include <tuple>
 
+#include "base/byte_budget.h"
 #include "base/scheduler.h"
 #include "storage/indexes/index_options.h"
 #include "storage/indexes/index_reader.h"
@@ -26,6 +27,8 @@ class IndexStorage {
   // whether it has succeeded, never inside the call.
   virtual void run_index_step(ShardId shard_id, IndexStep step, Callback<bool> on_done) = 0;
   [[nodiscard]] virtual bool can_run_index_step(ShardId shard_id) const = 0;
+  // Whether the store is about to refuse writes.
+  [[nodiscard]] virtual bool is_nearly_overloaded() const = 0;
   virtual void schedule_index_task(Duration delay, Task task) = 0;
   [[nodiscard]] virtual MonotonicTime get_time() const = 0;
 };
@@ -40,7 +43,7 @@ class IndexSet {
       : storage_(storage), options_(options), stored_(std::move(stored)) {}
 
   // Must precede the records of each mutation and chunk.
-  void begin_write() { write_entry_bytes_ = 0; }
+  void begin_write() { write_entry_bytes_ = write_record_bytes_ = 0; }
 
   // Must precede the merge of every record.
   void add_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
@@ -69,9 +72,10 @@ class IndexSet {
   struct IndexState {
     ShardIndex index;
     bool is_built = false;
-    bool is_suspended = false;  // It has omitted entries, and adds none until it is built again.
-    uint64_t entry_count = 0;   // As of the last complete pass.
-    uint64_t change_count = 0;  // Since that pass began.
+    bool is_suspended = false;           // It has omitted entries, and adds none until it is built again.
+    uint64_t entry_count = 0;            // As of the last complete pass.
+    uint64_t change_count = 0;           // Since that pass began.
+    ByteBudget::Charge deferral_charge;  // Of the keys of its deferred rows.
   };
   struct Table {
     Version version;  // Of its definitions.
@@ -99,6 +103,8 @@ class IndexSet {
   std::shared_ptr<const TermEncoder> compile_definition(std::string_view definition);
 
   void add_entries(IndexState& state, RecordKind kind, std::string_view key, std::string_view record);
+  [[nodiscard]] bool has_entry_room() const;
+  void defer_row(IndexState& state, std::string_view key);
   void suspend_index(IndexState& state);
   void cancel_passes(const ShardIndex& index);
   void remove_index_keys(const ShardIndex& index);
@@ -116,10 +122,12 @@ class IndexSet {
   std::array<Shard, kShardCount> shards_;
   absl::flat_hash_map<IndexId, std::weak_ptr<const TermEncoder>> encoders_;
   std::map<PassKey, std::shared_ptr<IndexPass>> passes_;  // Null until the first step.
+  ByteBudget deferral_budget_{options_.max_write_entry_bytes / 16};
   Round round_;
   uint64_t last_table_id_ = 0;  // Of the last step.
   bool is_step_pending_ = false;
   size_t write_entry_bytes_ = 0;
+  size_t write_record_bytes_ = 0;
   size_t index_count_ = 0;  // Over all shards.
 };
 

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "model/big_endian.h"
 #include "storage/rows/cell_scan.h"
+#include "storage/rows/record_pieces.h"
 #include "storage/rows/shard_scan.h"
 
 namespace tidemark::storage {
@@ -21,6 +22,10 @@ const Counter kBackfilledEntries("index_backfilled_entries_total", "Index entrie
 const Counter kRemovedEntries("index_stale_entries_removed_total", "Index entries that were removed as stale");
 
 using Changes = std::vector<RecordReplacement>;
+
+KeyRange make_row_cursors(std::string_view key) {
+  return {encode_record_cursor({.key = key}), encode_record_cursor({.key = get_next_key(key)})};
+}
 
 // Each returns the start of the remaining range, or an empty string.
 absl::StatusOr<std::string> add_entries(IndexPass& pass, RecordSource& source, size_t max_bytes, Changes& changes) {
@@ -128,15 +133,26 @@ IndexPass IndexPass::create_pass(const ShardIndex& index, Kind kind, KeyRange pa
   return {index, kind, {table_prefix, make_store_prefix(index.shard_id, last_store)}};
 }
 
+IndexPass IndexPass::create_row_backfill(const ShardIndex& index, std::vector<std::string> row_keys,
+                                         uint64_t entry_count) {
+  return {.index = index,
+          .kind = Kind::kBackfill,
+          .range = make_row_cursors(row_keys.front()),
+          .entry_count = entry_count,
+          .row_keys = std::move(row_keys)};
+}
+
 absl::StatusOr<Changes> IndexPass::run_step(RecordSource& source, size_t max_bytes) {
   Changes changes;
   const auto examine_range = kind == Kind::kBackfill ? add_entries : remove_stale_entries;
   TIDEMARK_ASSIGN_OR_RETURN(range.start, examine_range(*this, source, max_bytes, changes));
+  if (range.start.empty() && row_index + 1 < row_keys.size()) range = make_row_cursors(row_keys[++row_index]);
   is_finished = range.start.empty();
   if (is_finished && kind != Kind::kPartialSweep && !has_omitted_entries) {
     std::string marker;
     append_varint(marker, entry_count);
     changes.push_back({make_marker_key(index.make_prefix()), std::move(marker)});
+    if (!row_keys.empty()) changes.push_back({.key = index.make_prefix()});
   }
   return changes;
 }

@@ -46,6 +46,9 @@ struct IndexPass {
   };
 
   static IndexPass create_pass(const ShardIndex& index, Kind kind, KeyRange partial_range = {});
+  // A backfill of the only rows that lack entries, of which the others have `entry_count`. `row_keys` is not empty.
+  static IndexPass create_row_backfill(const ShardIndex& index, std::vector<std::string> row_keys,
+                                       uint64_t entry_count);
 
   // Examines about `max_bytes`. The caller stores the changes atomically, before any other write to the shard.
   absl::StatusOr<std::vector<RecordReplacement>> run_step(RecordSource& source, size_t max_bytes);
@@ -54,9 +57,11 @@ struct IndexPass {
   Kind kind{};
   KeyRange range;  // What remains.
   bool is_finished = false;
-  bool has_omitted_entries = false;  // A backfill then finishes without the marker.
-  uint64_t entry_count = 0;          // Of those added or kept.
-  uint64_t kept_run_count = 0;       // Since the last stale entry.
+  bool has_omitted_entries = false;   // A backfill then finishes without the marker.
+  uint64_t entry_count = 0;           // Of those added or kept.
+  uint64_t kept_run_count = 0;        // Since the last stale entry.
+  std::vector<std::string> row_keys;  // Of create_row_backfill. No step changes them.
+  size_t row_index = 0;               // Of the one in `range`.
 };
 
 // Returns the number of entries that the pass which stored the marker has found.

@@ -109,6 +109,7 @@ class MergingStore : public StoreHandle, protected DamageRepair, private IndexSt
   [[nodiscard]] bool can_run_index_step(ShardId shard_id) const override {
     return !is_congested() && !is_shard_damaged(shard_id) && !ingesting_shards_.contains(shard_id);
   }
+  [[nodiscard]] bool is_nearly_overloaded() const override { return is_overloaded(); }
 
   ClockMicros purge_interval_micros_;
   const format::FormatGate& format_gate_;

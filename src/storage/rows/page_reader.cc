@@ -25,11 +25,13 @@ bool is_deleted(const StoredRow& row) {
 
 class PageReader {
  public:
-  PageReader(RecordSource& source, ShardId shard_id, const ReadRequest& request, DeadRangeTracker* tracker)
+  PageReader(RecordSource& source, ShardId shard_id, const ReadRequest& request, DeadRangeTracker* tracker,
+             const size_t* extra_row_count)
       : source_(source),
         shard_id_(shard_id),
         request_(request),
         tracker_(tracker),
+        extra_row_count_(extra_row_count),
         max_row_cost_bytes_(request.row_cost_limit == 0 ? kMaxRowCostBytes : request.row_cost_limit) {}
 
   absl::StatusOr<std::string> read_page() {
@@ -205,7 +207,8 @@ class PageReader {
   // Returns false if the page ends before the record at `key`.
   bool begin_record(std::string_view key) {
     const uint32_t row_count = writer_.get_row_count();
-    has_more_records_ = row_count >= request_.row_limit || dead_row_count_ >= request_.dead_row_limit ||
+    const size_t extra_count = extra_row_count_ != nullptr && row_count + dead_row_count_ > 0 ? *extra_row_count_ : 0;
+    has_more_records_ = row_count >= request_.row_limit || dead_row_count_ + extra_count >= request_.dead_row_limit ||
                         (row_count > 0 && std::max(writer_.get_size_bytes(), scanned_bytes_) >= request_.byte_limit);
     if (!has_more_records_) last_key_.assign(key);
     return !has_more_records_;
@@ -241,6 +244,7 @@ class PageReader {
   ShardId shard_id_;
   const ReadRequest& request_;
   DeadRangeTracker* tracker_;
+  const size_t* extra_row_count_;
   size_t max_row_cost_bytes_;
 
   ReadResultWriter writer_;
@@ -263,8 +267,8 @@ class PageReader {
 }  // namespace
 
 absl::StatusOr<std::string> read_page(RecordSource& source, ShardId shard_id, const ReadRequest& request,
-                                      DeadRangeTracker* tracker) {
-  absl::StatusOr<std::string> page = PageReader(source, shard_id, request, tracker).read_page();
+                                      DeadRangeTracker* tracker, const size_t* extra_row_count) {
+  absl::StatusOr<std::string> page = PageReader(source, shard_id, request, tracker, extra_row_count).read_page();
   if (page.ok()) return page;
   if (tracker != nullptr) *tracker = {};
   if (absl::IsOutOfRange(page.status()) && request.row_cost_limit != 0) return std::string(kOversizedResult);

@@ -13,9 +13,11 @@ namespace tidemark::storage {
 // Resolves tombstones and expiry, and returns one page in the encoding of model/read_result.h. Reads a partition's
 // tombstones before its rows, the reverse of the order in which purging removes them, so it tolerates a concurrent
 // purge. Returns InvalidArgument for a malformed resume position, DataLoss for a malformed record, OutOfRange for a row
-// above kMaxRowCostBytes, and the errors of `source`. Passes the dead rows to `tracker` unless that is null.
+// above kMaxRowCostBytes, and the errors of `source`. Passes the dead rows to `tracker` unless that is null. A source
+// that does more work than its records show adds it to `extra_row_count`, which counts toward
+// ReadRequest::dead_row_limit.
 absl::StatusOr<std::string> read_page(RecordSource& source, ShardId shard_id, const ReadRequest& request,
-                                      DeadRangeTracker* tracker = nullptr);
+                                      DeadRangeTracker* tracker = nullptr, const size_t* extra_row_count = nullptr);
 
 // Returns the error of a read from a fenced store.
 absl::Status make_fenced_error(const StoreName& store_name);

@@ -66,6 +66,53 @@ TEST_F(AdmissionControlTest, RequestsBeyondTheRunningLimitWaitButSmallOnesOfAnot
   EXPECT_TRUE(heavy_->is_accepting_input());
 }
 
+class AmplifiedWriteTest : public AdmissionControlTest {
+ protected:
+  static constexpr size_t kRequestCount = 300;
+
+  void run_statement(std::string_view text) {
+    ASSERT_EQ(run_request(*heavy_, Opcode::kQuery, encode_query_body(text)).opcode, Opcode::kResult) << text;
+  }
+
+  // Returns how many mutations a burst of `text` has in progress at once. All its requests must succeed afterwards.
+  size_t count_started_mutations(const std::string& text) {
+    run_statement(text);
+    database.holds_writes = true;
+    for (size_t index = 0; index < kRequestCount; ++index)
+      heavy_->receive_bytes(encode_request(static_cast<StreamId>(index), Opcode::kQuery, encode_query_body(text)));
+    cluster.run_for(2s);
+    const size_t mutation_count = database.held_writes.size();
+    light_->receive_bytes(encode_inserts("light", 1, 10));
+    EXPECT_EQ(database.held_writes.size(), mutation_count + 1);
+    finish_writes(replication::Outcome::kSuccess);
+    EXPECT_EQ(count_results(await_frames(*heavy_)), kRequestCount);
+    return mutation_count;
+  }
+
+  static std::string format_numbers(int count) {
+    std::string text = "0";
+    for (int number = 1; number < count; ++number) text += fmt::format(",{}", number);
+    return text;
+  }
+};
+
+// F60
+TEST_F(AmplifiedWriteTest, EachPartitionOfAWriteCounts) {
+  const std::string text = fmt::format("UPDATE heavy.items SET name = 'n' WHERE id IN ({})", format_numbers(100));
+  EXPECT_LE(count_started_mutations(text), kLimits.max_running_bytes / 512);
+}
+
+// F53
+TEST_F(AmplifiedWriteTest, EachIndexEntryOfAWriteCounts) {
+  constexpr size_t kKeyBytes = 400;
+  run_statement("CREATE TABLE heavy.tags (id text PRIMARY KEY, tags set<int>)");
+  const std::string text = fmt::format("UPDATE heavy.tags SET tags = tags + {{{}}} WHERE id = '{}'",
+                                       format_numbers(100), std::string(kKeyBytes, 'k'));
+  EXPECT_EQ(count_started_mutations(text), kRequestCount);
+  run_statement("CREATE INDEX ON heavy.tags (tags)");
+  EXPECT_LE(count_started_mutations(text), kLimits.max_running_bytes / (100 * kKeyBytes));
+}
+
 TEST_F(AdmissionControlTest, TimeoutsShrinkTheWriteWindowAndFastWritesRestoreIt) {
   start_large_writes(16);
   cluster.run_for(2s);

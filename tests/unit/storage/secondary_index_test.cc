@@ -258,6 +258,53 @@ TEST_F(SecondaryIndexTest, EntriesOfALargeWriteAreAddedInTheBackground) {
     EXPECT_THAT(read_pages(*store, request).value(), ElementsAre(testing::StartsWith("large/c")));
 }
 
+// F53
+TEST_F(SecondaryIndexTest, FullStoreDefersOnlyTheEntriesOfAmplifiedWrites) {
+  constexpr size_t kElementCount = 30;
+  define_indexes({kCollectionId});
+  wait_until_built(kCollectionId);
+  MemoryStore& store = *memory_store_;
+  const auto write_elements = [&](const std::string& key, size_t element_count, const char* value) {
+    MutationBuilder builder(kTestStore, key);
+    builder.begin_row("c");
+    for (size_t index = 0; index < element_count; ++index)
+      builder.set_element(kCollectionId, std::to_string(index), value);
+    store.apply_mutation(kTestShard, finish_mutation(builder));
+  };
+  const auto count_entries = [&] {
+    const ShardIndex index{kTestShard, kTestStore.table_id, make_lookup(kCollectionId, 'a').index_id};
+    size_t count = 0;
+    const auto scan_entries = [&](RecordSource& source) {
+      return source.scan_records(index.get_entry_range(), ScanDirection::kAscending,
+                                 [&](std::string_view /*key*/, std::string_view /*value*/) { return ++count > 0; });
+    };
+    const auto shard =
+        wait_for_result<std::unique_ptr<PinnedShard>>([&](auto on_done) { store.pin_shard(kTestShard, on_done); });
+    EXPECT_EQ(shard->read_records(scan_entries), absl::OkStatus());
+    return count;
+  };
+  // The second round has more rows than an index remembers.
+  for (const size_t row_count : {2, 300}) {
+    const std::string value = row_count == 2 ? "a" : "b";
+    store.set_overloaded(true);
+    write_elements("small" + value, 2, "z");
+    EXPECT_TRUE(is_built(store, kCollectionId));
+    const size_t initial_count = count_entries();
+    for (size_t index = 0; index < row_count; ++index)
+      write_elements(fmt::format("{}{:0480}", value, index), kElementCount, value.c_str());
+    EXPECT_FALSE(is_built(store, kCollectionId));
+    EXPECT_LT(count_entries() - initial_count, row_count * kElementCount * 9 / 10);
+    store.set_overloaded(false);
+    store.set_purge_horizon(kTestShard, 0);
+    loop_.run_until([&] { return is_built(store, kCollectionId); });
+    EXPECT_EQ(count_entries(), initial_count + row_count * kElementCount);
+  }
+  flush_stores();
+  store.simulate_crash();
+  store.set_overloaded(true);
+  EXPECT_TRUE(is_built(store, kCollectionId));
+}
+
 // K788
 TEST_F(SecondaryIndexTest, IndexesOfEmptyTablesAreBuiltTogether) {
   constexpr uint64_t kTableCount = 50;
@@ -285,11 +332,107 @@ TEST_F(SecondaryIndexTest, IndexBeyondTheLimitIsScanned) {
   EXPECT_THAT(look_up(*store_, 'a'), ElementsAre("p/c 1=a"));
 }
 
+// Counts a fetch by key as kFetchCost scanned records.
+class CostSource final : public RecordSource {
+ public:
+  static constexpr size_t kFetchCost = 8;
+
+  explicit CostSource(RecordSource& base) : base_(base) {}
+
+  absl::StatusOr<std::string_view> get_record(std::string_view key) override {
+    cost += kFetchCost;
+    return base_.get_record(key);
+  }
+
+  absl::Status scan_records(const KeyRange& range, ScanDirection direction, RecordVisitor visit_record) override {
+    return base_.scan_records(range, direction, [&](std::string_view key, std::string_view record) {
+      ++cost;
+      return visit_record(key, record);
+    });
+  }
+
+  size_t cost = 0;
+
+ private:
+  RecordSource& base_;
+};
+
+// F51 and F52.
+class LookupCostTest : public SecondaryIndexTest {
+ protected:
+  static constexpr size_t kRowCount = 30'000;
+
+  struct Costs {
+    size_t total = 0;
+    size_t page_maximum = 0;
+  };
+
+  LookupCostTest() {
+    define_indexes({kValueId});
+    wait_until_built(kValueId);
+  }
+
+  // Each row whose index is a multiple of `period` gets the term 'a', and the others get 'b'.
+  void write_rows(size_t period) {
+    for (size_t index = 0; index < kRowCount; ++index) {
+      MutationBuilder builder(kTestStore, "p");
+      builder.begin_row(fmt::format("{:05}", index));
+      builder.set_cell(kValueId, index % period == 0 ? "a" : "b");
+      memory_store_->apply_mutation(kTestShard, finish_mutation(builder));
+    }
+  }
+
+  // Reads all pages of a query for the term 'a' whose clustering range rejects every row.
+  Costs measure_query(bool is_single_term) {
+    const auto shard = wait_for_result<std::unique_ptr<PinnedShard>>(
+        [&](auto on_done) { memory_store_->pin_shard(kTestShard, on_done); });
+    IndexLookup lookup = make_lookup(kValueId, 'a');
+    lookup.is_single_term = is_single_term;
+    lookup.end_term = "b";
+    const auto encoder = std::make_shared<const TermEncoder>(*compile_test_index(make_definition(kValueId)));
+    ResolvedLookups lookups{{{kTestShard, kTestStore.table_id, lookup.index_id, encoder}, lookup}};
+    ReadRequest request{.store_name = kTestStore, .ranges = {make_row_range("absent")}};
+    Costs costs;
+    const auto read_next_page = [&](RecordSource& base) {
+      CostSource source(base);
+      const std::string page = read_indexed_page(source, kTestShard, request, lookups).value();
+      request.resume_position = ReadResultReader(page).get_resume_position();
+      costs = {costs.total + source.cost, std::max(costs.page_maximum, source.cost)};
+      return absl::OkStatus();
+    };
+    do {
+      EXPECT_EQ(shard->read_records(read_next_page), absl::OkStatus());
+    } while (!request.resume_position.empty());
+    return costs;
+  }
+};
+
+TEST_F(LookupCostTest, CommonTermCostsAboutAScan) {
+  write_rows(1);
+  EXPECT_LT(measure_query(/*is_single_term=*/true).total, kRowCount * 5 / 4);
+}
+
+// Each page reads all entries of the range again.
+TEST_F(LookupCostTest, RangeOfManyEntriesCostsAtMostThreeScans) {
+  write_rows(4);
+  EXPECT_LT(measure_query(/*is_single_term=*/false).total, 3 * kRowCount);
+}
+
+TEST_F(LookupCostTest, PageOfFetchesCostsNoMoreThanOneOfAScan) {
+  write_rows(10);
+  EXPECT_LT(measure_query(/*is_single_term=*/true).page_maximum, kDeadRowLimit * 5 / 4);
+}
+
+TEST_F(LookupCostTest, RareTermCostsAFractionOfAScan) {
+  write_rows(100);
+  EXPECT_LT(measure_query(/*is_single_term=*/true).total, kRowCount / 8);
+}
+
 class SecondaryIndexModelTest : public SecondaryIndexTest, public testing::WithParamInterface<int> {
  protected:
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
   char draw_term() { return static_cast<char>('a' + draw_below(1 + draw_below(6))); }
-  std::string draw_partition_key() { return fmt::format("p{}", draw_below(1 + draw_below(40))); }
+  std::string draw_partition_key() { return fmt::format("p{}", draw_below(1 + draw_below(partition_count_))); }
   std::string draw_clustering_key() { return fmt::format("{:02}", draw_below(12)); }
 
   void apply_random_mutation() {
@@ -350,6 +493,7 @@ class SecondaryIndexModelTest : public SecondaryIndexTest, public testing::WithP
 
   std::mt19937_64 random_{static_cast<uint64_t>(GetParam())};
   size_t selective_count_ = 0;
+  uint64_t partition_count_ = 40;
 };
 
 TEST_P(SecondaryIndexModelTest, LookupsEqualFilteredScans) {
@@ -372,6 +516,17 @@ TEST_P(SecondaryIndexModelTest, LookupsEqualFilteredScans) {
     }
   }
   EXPECT_GT(selective_count_, 0);
+}
+
+// A read alternates between fetches and scans several times.
+TEST_P(SecondaryIndexModelTest, LookupsOfManyRowsEqualFilteredScans) {
+  partition_count_ = 400;
+  define_indexes({kValueId, kCollectionId});
+  wait_until_built(kValueId);
+  for (int step = 0; step < 4000 && !HasFailure(); ++step) {
+    apply_random_mutation();
+    if (step % 400 == 399) check_lookup();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SecondaryIndexModelTest, testing::Range(0, 6));

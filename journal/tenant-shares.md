@@ -1,0 +1,46 @@
+# A share of the replicas for each tenant
+
+[Admission](admission.md) counted a request's bytes at its coordinator. F51 to F55, K284 and K285 are all small requests that cause much work on a replica, whose
+budgets and threads knew no tenants. The figures are single runs of a tester's scripts (a model), on five cores of a machine with a load average of 25 to 35. No speed was measured.
+
+## Who has a share
+
+| Option | Verdict |
+| --- | --- |
+| The table, which every message names | Rejected on paper: a tenant may have 10,000 tables, and so as many shares |
+| The role in the revision guards | Rejected on paper: a superuser's tenants are keyspaces |
+| **A hash of the tenant's name in reads, operations and reservations** | 8 bytes, and 13 more for a read without another extension. Release 0.6 ignores the fields, so no format is needed |
+
+## Bytes
+
+A `ByteBudget` of size L lets all tenants hold 1.5 L, and each twice what is still free. One tenant alone gets L as before, and n busy ones leave 1 / (2n + 1).
+
+| Option | Verdict |
+| --- | --- |
+| A fixed share | Wastes the budget, or is filled by a few tenants |
+| The coordinator's fallback budget, of which a tenant may use half | Two more busy tenants fill it |
+| **A share of what is free** | Leaves room beside any number of tenants, and needs no count of them |
+
+## Index look-ups
+
+The rule is that one indexed read costs no more than one scanning read, and gets about as far.
+
+- A fetch by key counts as eight rows toward the read's limit, and an entry as half a row.
+- After 16 fetches, and again after each 128, a probe counts the rows between them. With at most eight rows for each, the read scans 256 rows, and twice as many after each further such probe.
+- A round of 256 reads shares the limit that the 64 reads of a scan's round have.
+
+Counted in scanned rows, a query for a term that all 30,000 rows have costs under 1.25 scans, and one for a term of every hundredth row under an eighth.
+**The worst case is a range with nearly 8,192 entries in a shard: 2.6 scans**, because each page sorts them again. The first guess was two.
+A merge join, which steps to the next candidate instead of fetching it, was rejected on paper: it still parses an entry for each row, at about four times a scan's cost.
+
+## Index entries
+
+The coordinator estimates a write's entries, and counts them as its size: for the running requests, the write window and the pacing. That alone left 2 failures of 1,587 in F53, because a burst
+starts before the store reports pressure. In a large cluster, the coordinator does not see the replica's pressure at all.
+
+| Option | Verdict |
+| --- | --- |
+| Let a table's allowance pass an overloaded origin | Rejected on paper: a follower takes its stream in order, so the small write waits behind the large ones |
+| Refuse amplified writes at the origin | Rejected on paper: an index would fail writes that succeed without it |
+| Build the shard's index again, as after a very large write | Hours of scanning for a large table, after one burst |
+| **Above a pressure of 0.8, leave the entries to a backfill of just those rows** | No failure of 1,916. It applies only where the entries exceed 8 KiB plus eight times the write |
