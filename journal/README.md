@@ -95,6 +95,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [What still amplified an overload](overload-amplifiers.md)
 - [Refusing retries before they cost anything](retry-throttle.md)
 - [Fair scheduling between tenants](fair-scheduling.md)
+- [A share of the replicas for each tenant](tenant-shares.md)
 - [Costly statements: a work limit on the loop, and a worker thread past it](costly-statements.md)
 - [Keeping every accepted memory limit](memory-limit.md)
 - [Password authentication](password-authentication.md)

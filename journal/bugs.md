@@ -655,3 +655,9 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1493](bugs/K1493-former-time-servers-stay-excluded.md) | Former time servers stay excluded for 5 s after the next failure | fixed | `RepeatedServerFailureTest.RecoveredServersReplaceTheirSuccessorsWithoutDelay` |
 | [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | fixed | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
 | [F56](bugs/F56-keyspace-drop-fails-other-tenants.md) | One `DROP KEYSPACE` of thousands of tables fails other tenants' writes | fixed | `JournaledStoreTest.ReclaimsABurstOfDropsInBoundedBatches` |
+| [F52](bugs/F52-index-makes-query-time-out.md) | An index makes a valid query time out, and fails other tenants' reads | fixed | `LookupCostTest` in `tests/unit/storage/secondary_index_test.cc` |
+| [F53](bugs/F53-indexed-collections-fail-other-tenants.md) | Writes of indexed collections fail other tenants' writes | fixed | `AmplifiedWriteTest.EachIndexEntryOfAWriteCounts`, `SecondaryIndexTest.FullStoreDefersOnlyTheEntriesOfAmplifiedWrites` |
+| [F54](bugs/F54-list-edits-fail-other-tenants.md) | List edits fail other tenants' logged batches and list edits | fixed | `tests/regression/tenant_isolation/test_replica_shares.py`, `ByteBudgetTest` |
+| [F55](bugs/F55-hot-conditional-row-fails-other-tenants.md) | Conditional writes of one hot row fail other tenants' conditional writes | fixed | `tests/regression/tenant_isolation/test_replica_shares.py`, `ByteBudgetTest` |
+| [F60](bugs/F60-batches-exceed-memory-limit.md) | Batches of many partitions take small nodes past their memory limit | fixed | `AmplifiedWriteTest.EachPartitionOfAWriteCounts` |
+| [F63](bugs/F63-closed-loop-is-shed.md) | A client with a fixed concurrency is shed at once | fixed | `BacklogTest.ClosedLoopAboveTheAgeLimitIsRefusedOnlyAtThatAge` |
