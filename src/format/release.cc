@@ -43,6 +43,7 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "floor_surveys", .first_format = kFormat6, .first_release = "0.7"},
       FeatureDefinition{.name = "ttl_starts", .first_format = kFormat6, .first_release = "0.7"},
       FeatureDefinition{.name = "idle_queries", .first_format = kFormat6, .first_release = "0.7"},
+      FeatureDefinition{.name = "running_sums", .first_format = kFormat6, .first_release = "0.7"},
       FeatureDefinition{.name = "movable_batch_parts", .first_format = kFormat6, .first_release = "0.7"},
   };
   return kFeatures;

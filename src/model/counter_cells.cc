@@ -8,6 +8,17 @@
 #include "model/record_filter.h"
 
 namespace tidemark {
+namespace {
+
+// Removes the number from the end of `value`. Returns nullopt if `value` is too short.
+std::optional<uint64_t> take_amount(std::string_view& value) {
+  if (value.size() < sizeof(uint64_t)) return std::nullopt;
+  ByteReader number(value.substr(value.size() - sizeof(uint64_t)));
+  value.remove_suffix(sizeof(uint64_t));
+  return read_big_endian<uint64_t>(number);
+}
+
+}  // namespace
 
 IncrementId hash_request_id(std::string_view request_id) {
   const XXH128_hash_t hash = XXH3_128bits(request_id.data(), request_id.size());
@@ -28,28 +39,49 @@ std::string make_increment_key(ClockMicros version_micros, const IncrementId& id
   return key;
 }
 
+bool CounterSum::add_cell(const Cell& cell) {
+  std::string_view value = cell.value;
+  const std::optional<uint64_t> amount = take_amount(value);
+  if (amount) add_amount(cell.version, value, *amount);
+  return amount.has_value();
+}
+
+bool CounterSum::subtract_cell(const Cell& cell) {
+  std::string_view value = cell.value;
+  const std::optional<uint64_t> amount = take_amount(value);
+  amount_ -= amount.value_or(0);
+  return amount.has_value();
+}
+
+void CounterSum::add_sum(const CounterSum& other) { add_amount(other.version_, other.value_prefix_, other.amount_); }
+
+void CounterSum::add_amount(const Version& version, std::string_view value_prefix, uint64_t amount) {
+  amount_ += amount;
+  if (version <= version_) return;
+  version_ = version;
+  value_prefix_ = value_prefix;
+}
+
+std::string CounterSum::encode_value() const {
+  std::string value = value_prefix_;
+  append_big_endian(value, amount_);
+  return value;
+}
+
 bool TotalWriter::add_cell(const Cell& cell) {
   if (total_ && total_->attribute_id != cell.attribute_id) finish_counter();
   if (!total_) total_ = Cell{.attribute_id = cell.attribute_id, .is_tombstone = true};
-  const bool is_newest = cell.version > total_->version;
-  if (is_newest) total_->version = cell.version;
-  if (cell.is_tombstone) return true;
-  if (cell.value.size() < sizeof(sum_)) return false;
-  const size_t prefix_bytes = cell.value.size() - sizeof(sum_);
-  ByteReader number(cell.value.substr(prefix_bytes));
-  sum_ += read_big_endian<uint64_t>(number);
-  total_->is_tombstone = false;
-  if (is_newest) value_prefix_ = cell.value.substr(0, prefix_bytes);
-  return true;
+  total_->version = std::max(total_->version, cell.version);
+  total_->is_tombstone &= cell.is_tombstone;
+  return cell.is_tombstone || sum_.add_cell(cell);
 }
 
 void TotalWriter::finish_counter() {
   if (!total_) return;
-  append_big_endian(value_prefix_, std::exchange(sum_, 0));
-  if (!total_->is_tombstone) total_->value = value_prefix_;
+  const std::string value = std::exchange(sum_, {}).encode_value();
+  if (!total_->is_tombstone) total_->value = value;
   writer_.append_cell(*total_);
   total_.reset();
-  value_prefix_.clear();
 }
 
 bool fold_increments(std::string_view record, const Version& covering_version,

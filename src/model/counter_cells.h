@@ -32,6 +32,28 @@ std::string make_increment_key(ClockMicros version_micros, const IncrementId& id
 // A lower bound on the keys of the increments from `version_micros` on.
 std::string make_first_increment_key(ClockMicros version_micros);
 
+// The sum of increments and totals of one counter.
+class CounterSum {
+ public:
+  // Both take a cell that is no tombstone, and return false if its value is malformed.
+  [[nodiscard]] bool add_cell(const Cell& cell);
+  [[nodiscard]] bool subtract_cell(const Cell& cell);
+  void add_sum(const CounterSum& other);
+
+  [[nodiscard]] bool is_empty() const { return version_ == Version{}; }
+  // Of the newest cell that was added.
+  [[nodiscard]] const Version& get_version() const { return version_; }
+  // Returns the value of a total.
+  [[nodiscard]] std::string encode_value() const;
+
+ private:
+  void add_amount(const Version& version, std::string_view value_prefix, uint64_t amount);
+
+  Version version_;
+  std::string value_prefix_;  // The clustering scales of the newest cell.
+  uint64_t amount_ = 0;       // Wraps around.
+};
+
 // Replaces the cells of each counter by one total, or by its tombstone if it has no live cell.
 class TotalWriter {
  public:
@@ -46,8 +68,7 @@ class TotalWriter {
  private:
   RecordWriter& writer_;
   std::optional<Cell> total_;
-  std::string value_prefix_;  // The clustering scales of the newest cell.
-  uint64_t sum_ = 0;          // Wraps around.
+  CounterSum sum_;
 };
 
 // Outputs `record` without the cells up to `covering_version`, and with the increments for which `is_folded` returns

@@ -201,7 +201,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "folding the increments under a range tombstone",
         "src/storage/rows/counter_rows.cc",
-        "fold_increments(record, covering_version,",
+        "fold_increments(record, row.covering_version,",
         "fold_increments(record, Version{},",
         COUNTER_SCENARIO,
     ),
@@ -215,9 +215,16 @@ PLANTED_BUGS = [
     PlantedBug(
         "keeping the sum of a bucket whose tombstone is purged",
         "src/storage/rows/bucket_sums.cc",
-        "} else if (start_micros <= horizon) {",
+        "} else if (!sum.is_tombstone) {",
         "} else if (false) {",
-        ScriptedTests("CounterRowTest.*", "tests/unit/storage_test"),
+        ScriptedTests("Counter*Test.*", "tests/unit/storage_test"),
+    ),
+    PlantedBug(
+        "keeping a running sum whose tombstone is purged",
+        "src/storage/rows/counter_rows.cc",
+        "return recompute_running_sums(editor, row, horizon, cursor, budget);",
+        "return next_cursor;",
+        ScriptedTests("Counter*Test.*", "tests/unit/storage_test"),
     ),
     PlantedBug(
         "purging a table in backfill mode",

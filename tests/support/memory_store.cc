@@ -141,6 +141,7 @@ void MemoryStore::commit_merges(ShardId shard_id) {
   };
   storage::SplitLimits limits = options_.split_limits;
   limits.creates_version_bounds = options_.format_gate->is_active(format::kFormat4);
+  limits.creates_running_sums = options_.format_gate->is_active(format::kFormat6);
   for (const std::string& key : checked_keys) {
     const absl::Status status = split_record(source, key, limits, get_purge_interval_micros(), write_batch).status();
     TIDEMARK_CHECK(status.ok() || is_shard_damaged(shard_id), "split failed: {}", status.ToString());

@@ -140,7 +140,7 @@ std::optional<absl::StatusOr<std::string>> EngineHandle::read_on_loop(ShardId sh
   BufferedSource buffered_source(base, pipeline_.get_buffers(shard_id));
   buffered_source.limit_work(kLoopWorkLimitBytes);
   SplitDetectingSource source(buffered_source, split_scheduler_.get_limits());
-  if (purge_scheduler_.is_purging(shard_id)) source.refuse_fragments();
+  if (purge_scheduler_.is_purging(shard_id) || is_counter_store(request.store_name)) source.refuse_fragments();
   const std::vector<KeyRange> dead_ranges = find_dead_ranges(shard_id, request);
   SkippingSource skipping_source(source, dead_ranges);
   std::optional<CachedSource> cached_source;

@@ -24,7 +24,7 @@ SplitLimits make_split_limits(const Engine& engine) {
       .max_value_bytes = std::clamp(engine.get_budget().memtable_bytes / 2, size_t{1} << 20, size_t{32} << 20)});
 }
 
-absl::Status make_fragment_error() { return absl::AbortedError("fragments need a snapshot while the shard is purged"); }
+absl::Status make_fragment_error() { return absl::AbortedError("these fragments can be read only from a snapshot"); }
 
 }  // namespace
 
@@ -71,6 +71,7 @@ void SplitScheduler::request_splits(ShardId shard_id, const std::vector<std::str
 Task SplitScheduler::make_split_task(ShardId shard_id, std::string_view key) {
   SplitLimits limits = limits_;
   limits.creates_version_bounds = engine_.get_options().format_gate->is_active(format::kFormat4);
+  limits.creates_running_sums = engine_.get_options().format_gate->is_active(format::kFormat6);
   return [&engine = engine_, &pipeline = pipeline_, &purge_scheduler = purge_scheduler_, &channel = channel_, limits,
           shard_id, key = std::string(key)] {
     EngineSource source(engine, nullptr);

@@ -55,7 +55,8 @@ class SplitDetectingSource final : public RecordSource {
   SplitDetectingSource(RecordSource& base, const SplitLimits& limits) : base_(base), limits_(limits) {}
 
   // Makes reads of fragments return Aborted. A record and its fragments are separate reads, which without a snapshot
-  // could see a cell before a step of purging, and its tombstone's key after it.
+  // could see a cell before a step of purging, and its tombstone's key after it. Likewise, they could
+  // see a counter's sum before a split, and the split's fragments.
   void refuse_fragments() { refuses_fragments_ = true; }
 
   // `handler` receives the arguments of report_covered_fragments.

@@ -5,15 +5,16 @@
 #include <string>
 #include <vector>
 
-#include "storage/rows/cell_scan.h"
+#include "model/counter_cells.h"
+#include "storage/rows/covering_versions.h"
 #include "storage/rows/fragment_key.h"
 #include "storage/rows/record_editor.h"
 
-// A split counter row keeps the sum of the fragments in each short period, a **bucket**, so that a read of a busy
-// counter need not visit them all.
+// A split counter row keeps the sum of the fragments in each short period, a **bucket**, so that a counter without a
+// valid running sum (storage/rows/running_sums.h) can be summed without visiting them all.
 //
-// Invariant: a bucket that starts above the row's tombstones and its counter's own cell has no sum, an invalid one, or
-// that of all its fragments.
+// Invariant: a bucket that has fragments and starts above its counter's covering version has an invalid sum, or that of
+// all its fragments.
 namespace tidemark::storage {
 
 // Must precede each write of `increment` to its fragment, in the same batch. `earlier_attempt` is the fragment that
@@ -21,17 +22,23 @@ namespace tidemark::storage {
 absl::Status add_to_bucket_sum(RecordEditor& editor, const FragmentKeys& keys, const Cell& increment,
                                std::string_view earlier_attempt);
 
-// Must follow a fold up to `horizon`, and precede the purge of the row's tombstones.
-absl::Status remove_folded_sums(RecordEditor& editor, const FragmentKeys& keys, ClockMicros horizon);
+// Removes or invalidates the sums of the buckets that do not start above `covering_versions`, from the key `cursor` on,
+// until `budget` is exhausted. Returns the key at which to continue, or an empty string. Must finish before the row's
+// tombstones are purged.
+absl::StatusOr<std::string> remove_covered_sums(RecordEditor& editor, const FragmentKeys& keys,
+                                                const CoveringVersions& covering_versions, const std::string& cursor,
+                                                RecordBudget& budget);
 
-struct BucketSum {
+// The sum of one counter's fragments in `increments` that are above its covering version.
+struct FragmentSum {
   AttributeId attribute_id = 0;
-  Version version;    // Of the newest increment.
-  std::string value;  // As that of a total.
   CellRange increments;
+  CounterSum sum;
 };
 
-// Returns, in order, the sums that stand for all increments of their buckets in the split `row`.
-absl::StatusOr<std::vector<BucketSum>> read_bucket_sums(RecordSource& source, const StoredRow& row);
+// Appends, in order, one sum for each run of valid buckets that start in `range`. Returns about their stored size.
+absl::StatusOr<size_t> read_bucket_sums(RecordSource& source, const FragmentKeys& keys,
+                                        const CoveringVersions& covering_versions, const CellRange& range,
+                                        std::vector<FragmentSum>& sums);
 
 }  // namespace tidemark::storage

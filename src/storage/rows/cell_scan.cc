@@ -142,4 +142,19 @@ absl::Status scan_cells(RecordSource& source, const StoredRow& row, std::span<co
   return scanner.get_status();
 }
 
+std::vector<CellRange> subtract_cell_ranges(std::span<const CellRange> ranges, std::vector<CellRange> omitted_ranges) {
+  normalize_cell_ranges(omitted_ranges);
+  std::vector<CellRange> parts;
+  for (CellRange rest : ranges) {
+    const auto is_before_end = [&](const std::string& position) { return rest.end.empty() || position < rest.end; };
+    for (auto omitted = std::ranges::upper_bound(omitted_ranges, rest.start, {}, &CellRange::end);
+         omitted != omitted_ranges.end() && is_before_end(omitted->start); ++omitted) {
+      if (rest.start < omitted->start) parts.push_back({rest.start, omitted->start});
+      rest.start = omitted->end;
+    }
+    if (is_before_end(rest.start)) parts.push_back(std::move(rest));
+  }
+  return parts;
+}
+
 }  // namespace tidemark::storage

@@ -27,4 +27,8 @@ using CellVisitor = absl::FunctionRef<bool(const Cell& cell)>;
 absl::Status scan_cells(RecordSource& source, const StoredRow& row, std::span<const CellRange> ranges,
                         CellVisitor visit_cell);
 
+// Returns the parts of the ascending and disjoint `ranges` that are in none of `omitted_ranges`, which have upper
+// bounds.
+std::vector<CellRange> subtract_cell_ranges(std::span<const CellRange> ranges, std::vector<CellRange> omitted_ranges);
+
 }  // namespace tidemark::storage

@@ -20,13 +20,17 @@ inline bool is_counter_key(std::string_view key) {
 // the replica has folded. Returns about the stored size of the summed cells.
 absl::StatusOr<size_t> sum_counter_row(RecordSource& source, StoredRow row, std::string& output);
 
+// As sum_counter_row, but only for the counters whose own cells are in the ascending and disjoint `ranges`.
+absl::StatusOr<size_t> sum_counters(RecordSource& source, StoredRow row, std::span<const CellRange> ranges,
+                                    std::string& output);
+
 // Returns the parts of `range` in which the counter row `record` can have cells that no total covers.
 std::vector<CellRange> list_unfolded_ranges(std::string_view record, const CellRange& range);
 
 // Folds the increments up to `horizon` of the row at `key`, and removes its deleted ones, until `budget` is exhausted.
-// Returns whether it has finished. `is_resumed` is set if an earlier step has not. The source of `editor` must hold all
-// writes with versions up to `horizon`.
-absl::StatusOr<bool> fold_counter_row(RecordEditor& editor, std::string_view key, ClockMicros horizon, bool is_resumed,
-                                      RecordBudget& budget);
+// Returns the `cursor` of the next step, which is empty for the first step and after the last. The source of `editor`
+// must hold all writes with versions up to `horizon`.
+absl::StatusOr<std::string> fold_counter_row(RecordEditor& editor, std::string_view key, ClockMicros horizon,
+                                             const std::string& cursor, RecordBudget& budget);
 
 }  // namespace tidemark::storage

@@ -73,6 +73,14 @@ KeyRange FragmentKeys::get_range_tombstones_after(std::string_view clustering_ke
   return get_range(FragmentKind::kTombstone, {.start = kBoundedEnd + get_next_key(clustering_key)});
 }
 
+std::string encode_split_mark() {
+  std::string mark;
+  RecordWriter writer(mark, kCompactStoreFormat, Version{}, 0);
+  writer.mark_split();
+  writer.finish_record();
+  return mark;
+}
+
 std::string encode_cell_fragment(const Cell& cell) {
   return encode_single_cell({.is_tombstone = cell.is_tombstone,
                              .value = cell.value,

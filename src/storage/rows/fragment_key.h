@@ -15,10 +15,11 @@ namespace tidemark::storage {
 
 // The values are part of the storage format.
 enum class FragmentKind : uint8_t {
-  kOwner = 0,      // Holds the key of the split record.
-  kCell = 1,       // A value or an element that no kTombstone fragment covers.
-  kTombstone = 2,  // An element tombstone, or one of a partition's disjoint range tombstones.
-  kBucketSum = 3,  // Since format 5; see storage/rows/bucket_sums.h.
+  kOwner = 0,       // Holds the key of the split record.
+  kCell = 1,        // A value or an element that no kTombstone fragment covers.
+  kTombstone = 2,   // An element tombstone, or one of a partition's disjoint range tombstones.
+  kBucketSum = 3,   // Since format 5; see storage/rows/bucket_sums.h.
+  kRunningSum = 4,  // Since format 6; see storage/rows/running_sums.h.
 };
 
 // Follows the token. No partition key has a size that starts with these bytes, or with greater ones.
@@ -63,6 +64,9 @@ class FragmentKeys {
  private:
   std::string prefix_;
 };
+
+// Returns a split record without cells.
+std::string encode_split_mark();
 
 // The value of a fragment is a record of one cell. That of a value, element or element tombstone omits the position.
 std::string encode_cell_fragment(const Cell& cell);

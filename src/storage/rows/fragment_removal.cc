@@ -140,15 +140,18 @@ absl::StatusOr<std::string> find_split_record(RecordSource& source, std::string_
   return record_key;
 }
 
-absl::StatusOr<bool> has_fragments(const RecordEditor& editor, const FragmentKeys& keys) {
-  bool has_fragment = false;
+absl::StatusOr<bool> has_records(const RecordEditor& editor, const KeyRange& range) {
+  bool has_record = false;
   TIDEMARK_RETURN_IF_ERROR(editor.get_source().scan_records(
-      {.start = keys.get_range(FragmentKind::kCell).start, .end = keys.get_range(FragmentKind::kTombstone).end},
-      ScanDirection::kAscending, [&](std::string_view key, std::string_view fragment) {
-        has_fragment = !editor.get_current_record(key, fragment).empty();
-        return !has_fragment;
+      range, ScanDirection::kAscending, [&](std::string_view key, std::string_view record) {
+        has_record = !editor.get_current_record(key, record).empty();
+        return !has_record;
       }));
-  return has_fragment;
+  return has_record;
+}
+
+absl::StatusOr<bool> has_fragments(const RecordEditor& editor, const FragmentKeys& keys) {
+  return has_records(editor, {keys.get_range(FragmentKind::kCell).start, get_prefix_end(keys.get_prefix())});
 }
 
 }  // namespace tidemark::storage

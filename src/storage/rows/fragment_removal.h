@@ -45,6 +45,9 @@ absl::Status remove_hidden_cell(RecordEditor& editor, std::string_view record_ke
 absl::StatusOr<std::string> find_split_record(RecordSource& source, std::string_view fragment_prefix,
                                               const KeyRange& range);
 
+// Whether any of the stored records in `range` remains after the changes of `editor`.
+absl::StatusOr<bool> has_records(const RecordEditor& editor, const KeyRange& range);
+
 // Whether any fragment but the owner remains after the changes of `editor`.
 absl::StatusOr<bool> has_fragments(const RecordEditor& editor, const FragmentKeys& keys);
 

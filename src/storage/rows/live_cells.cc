@@ -164,10 +164,27 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
   return cells;
 }
 
+bool has_live_cell(std::string_view totals) {
+  RecordReader reader(totals);
+  for (Cell cell; reader.read_cell(cell);) {
+    if (!cell.is_tombstone) return true;
+  }
+  return false;
+}
+
 absl::StatusOr<LiveCells> copy_totals(RecordSource& source, StoredRow row, const ReadRequest& request,
                                       size_t max_cost_bytes, std::string& buffer, bool is_static) {
   std::string totals;
-  TIDEMARK_ASSIGN_OR_RETURN(const size_t scanned_bytes, sum_counter_row(source, row, totals));
+  std::string split_record;
+  size_t scanned_bytes = 0;
+  if (is_split_record(row.record) && request.cell_ranges && !request.reads_newest_prefix) {
+    row.record = split_record = row.record;
+    TIDEMARK_ASSIGN_OR_RETURN(scanned_bytes, sum_counters(source, row, *request.cell_ranges, totals));
+  }
+  // Without a live selected counter, the others decide whether the row exists.
+  if (!has_live_cell(totals)) {
+    TIDEMARK_ASSIGN_OR_RETURN(scanned_bytes, sum_counter_row(source, row, totals));
+  }
   TIDEMARK_ASSIGN_OR_RETURN(LiveCells cells,
                             copy_live_cells(source, {row.key, totals}, request, max_cost_bytes, buffer, is_static));
   cells.scanned_bytes = scanned_bytes;

@@ -11,6 +11,8 @@
 namespace tidemark::storage {
 namespace {
 
+constexpr size_t kMaxFoldedRowCount = 1024;
+
 // Returns the keys under the tombstones, ordered by start.
 std::vector<KeyRange> list_covered_ranges(std::string_view partition_prefix, const PartitionTombstones& tombstones) {
   if (tombstones.get_partition_version() != Version{}) {
@@ -216,11 +218,18 @@ absl::Status PurgePass::purge_hidden_fragments(Step& step, std::string_view key,
 
 // The fold also removes the fragments under the tombstones that are about to be purged.
 absl::Status PurgePass::purge_counter_row(Step& step, std::string_view key) {
-  TIDEMARK_ASSIGN_OR_RETURN(const bool is_folded,
-                            fold_counter_row(step.editor, key, horizon_, !sweep_.cursor.empty(), step.budget));
-  sweep_.cursor = is_folded ? std::string_view() : key;
-  if (!is_folded) return absl::OkStatus();
   TIDEMARK_ASSIGN_OR_RETURN(std::string_view record, step.editor.get_record(key));
+  const std::string prefix = is_split_record(record) ? FragmentKeys(key).get_prefix() : std::string();
+  if (prefix.empty() || (!folded_rows_.contains(prefix) && step.folded_rows.insert(prefix).second)) {
+    const bool is_resumed = !sweep_.cursor.empty();
+    TIDEMARK_ASSIGN_OR_RETURN(sweep_.cursor, fold_counter_row(step.editor, key, horizon_, sweep_.cursor, step.budget));
+    if (!sweep_.cursor.empty()) return absl::OkStatus();
+    if (is_resumed && !prefix.empty() && folded_rows_.size() < kMaxFoldedRowCount) folded_rows_.insert(prefix);
+    TIDEMARK_ASSIGN_OR_RETURN(record, step.editor.get_record(key));
+  } else if (summarize_record(record).purge_time > horizon_) {
+    step.budget.charge_record(record);
+    return absl::OkStatus();
+  }
   TIDEMARK_RETURN_IF_ERROR(purge_own_cells(step, key, record));
   TIDEMARK_ASSIGN_OR_RETURN(record, step.editor.get_record(key));
   // Increments that are fragments have no index entries.

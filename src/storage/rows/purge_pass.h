@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ class PurgePass {
     std::optional<Cell> import_hold;  // Of that store.
     bool is_unreleased = false;       // It is a backfill store that may not be purged.
     std::string searched_owner_key;   // The last one that was missing.
+    // As folded_rows_, for all split rows of this step. A second fold would sum the removed fragments in the source.
+    std::set<std::string> folded_rows;
   };
 
   static absl::StatusOr<std::string_view> load_owner(Step& step, std::string_view fragment_prefix);
@@ -54,6 +57,8 @@ class PurgePass {
   KeyRange index_range_;        // The entries that remain to be examined.
   FragmentSweep sweep_;         // Of the first of those entries. Its cursor also serves the sweep over rows.
   std::string swept_fragment_;  // The range tombstone to which that cursor belongs.
+  // The fragment prefixes of the counter rows whose fold took several steps. The index lists a busy row many times.
+  std::set<std::string> folded_rows_;
   ClockMicros next_index_time_ = kNeverPurged;
   bool is_finished_ = false;
 };

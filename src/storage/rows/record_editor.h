@@ -71,9 +71,8 @@ class RecordBudget {
   // A large record counts as several.
   static size_t get_record_cost(std::string_view record) { return 1 + record.size() / 4096; }
 
-  void charge_record(std::string_view record) {
-    remaining_count_ -= std::min(remaining_count_, get_record_cost(record));
-  }
+  void charge_record(std::string_view record) { charge_records(get_record_cost(record)); }
+  void charge_records(size_t record_count) { remaining_count_ -= std::min(remaining_count_, record_count); }
   [[nodiscard]] bool is_exhausted() const { return remaining_count_ == 0; }
 
  private:

@@ -5,7 +5,9 @@
 #include "base/status_macros.h"
 #include "storage/rows/bucket_sums.h"
 #include "storage/rows/counter_rows.h"
+#include "storage/rows/covering_tombstones.h"
 #include "storage/rows/fragment_removal.h"
+#include "storage/rows/running_sums.h"
 
 namespace tidemark::storage {
 namespace {
@@ -41,6 +43,10 @@ class RecordSplitter {
 
   absl::Status split_record() {
     TIDEMARK_RETURN_IF_ERROR(is_split_record(record_) ? sweep_under_new_tombstones() : mark_as_split());
+    if (is_counter_key(key_)) {
+      TIDEMARK_ASSIGN_OR_RETURN(const Version covering_version, read_covering_version(editor_.get_source(), key_));
+      running_sums_.emplace(editor_, keys_, StoredRow{key_, record_, covering_version}, limits_.creates_running_sums);
+    }
     RecordReader reader(record_);
     std::string remainder;
     RecordWriter writer(remainder, kCompactStoreFormat, reader.get_delete_version(), 0);
@@ -66,6 +72,7 @@ class RecordSplitter {
   [[nodiscard]] bool is_batch_full() const { return editor_.get_size_bytes() >= limits_.batch_bytes; }
 
   absl::Status write_batch() {
+    if (running_sums_) running_sums_->store_sum();
     if (std::exchange(is_owner_changed_, false))
       editor_.replace_record(keys_.get_owner_key(), encode_owner_fragment(owner_));
     return write_batch_(editor_.take_replacements());
@@ -90,13 +97,9 @@ class RecordSplitter {
   // Precedes the first fragment. Otherwise a crash could leave fragments that no deletion of the row removes.
   absl::Status mark_as_split() {
     TIDEMARK_RETURN_IF_ERROR(remove_stale_fragments());
-    std::string mark;
-    RecordWriter writer(mark, kCompactStoreFormat, Version{}, 0);
-    writer.mark_split();
-    writer.finish_record();
     owner_ = {.record_key = key_, .swept_version = find_newest_tombstone(record_)};
     if (limits_.creates_version_bounds) owner_.version_bounds.emplace();
-    return write_batch_({{.key = std::string(key_), .record = mark, .is_merged = true},
+    return write_batch_({{.key = std::string(key_), .record = encode_split_mark(), .is_merged = true},
                          {keys_.get_owner_key(), encode_owner_fragment(owner_)}});
   }
 
@@ -154,7 +157,10 @@ class RecordSplitter {
     }
     TIDEMARK_ASSIGN_OR_RETURN(const bool wins_over_cell, wins_over_fragment(FragmentKind::kCell, cell, fragment));
     if (!wins_over_cell) return absl::OkStatus();
-    if (is_counter_key(key_)) TIDEMARK_RETURN_IF_ERROR(add_to_bucket_sum(editor_, keys_, cell, fragment));
+    if (running_sums_) {
+      TIDEMARK_RETURN_IF_ERROR(running_sums_->add_increment(cell, fragment));
+      TIDEMARK_RETURN_IF_ERROR(add_to_bucket_sum(editor_, keys_, cell, fragment));
+    }
     store_fragment(keys_.make_cell_key(FragmentKind::kCell, cell), encode_cell_fragment(cell));
     return absl::OkStatus();
   }
@@ -217,7 +223,8 @@ class RecordSplitter {
   const SplitLimits& limits_;
   BatchWriter write_batch_;
   FragmentOwner owner_;
-  bool is_owner_changed_ = false;  // Since the last batch.
+  std::optional<RunningSumWriter> running_sums_;  // Of a counter row.
+  bool is_owner_changed_ = false;                 // Since the last batch.
 };
 
 }  // namespace

@@ -23,6 +23,9 @@ struct SplitLimits {
 
   // Whether a record's first split creates FragmentOwner::version_bounds. Requires format 4.
   bool creates_version_bounds = false;
+
+  // Whether a split creates the running sums of counters. Requires format 6.
+  bool creates_running_sums = false;
 };
 
 // The encoded sizes of the cells of a record.
