@@ -130,6 +130,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Matching Cassandra](cql-compatibility.md)
 - [Secondary indexes](secondary-indexes.md)
 - [Counters: one cell per increment, folded by the purge pass](counters.md)
+- [A running sum per counter bounds its reads](running-sums.md)
 - [Scans, pages and tombstones](select-paging.md)
 - [One snapshot for the reads of a large partition](read-snapshots.md)
 - [Decimal scales in keys, and several operations on one list](decimal-keys-and-list-updates.md)

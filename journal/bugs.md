@@ -661,3 +661,5 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F55](bugs/F55-hot-conditional-row-fails-other-tenants.md) | Conditional writes of one hot row fail other tenants' conditional writes | fixed | `tests/regression/tenant_isolation/test_replica_shares.py`, `ByteBudgetTest` |
 | [F60](bugs/F60-batches-exceed-memory-limit.md) | Batches of many partitions take small nodes past their memory limit | fixed | `AmplifiedWriteTest.EachPartitionOfAWriteCounts` |
 | [F63](bugs/F63-closed-loop-is-shed.md) | A client with a fixed concurrency is shed at once | fixed | `BacklogTest.ClosedLoopAboveTheAgeLimitIsRefusedOnlyAtThatAge` |
+| [F57](bugs/F57-counter-fold-exceeds-memory-limit.md) | Folding a counter row takes all three replicas past the memory limit | fixed | `CounterFoldTest.EachStepOfALongFoldIsBounded` |
+| [F58](bugs/F58-wide-counter-row-unreadable.md) | A row of busy counters cannot be read, above all while a node is down (F59) | fixed | `CounterFoldTest.ReadCostDoesNotDependOnUnfoldedTime` |
