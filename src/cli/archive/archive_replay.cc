@@ -122,13 +122,17 @@ absl::StatusOr<Series> select_series(const backup::ArchiveStore& archive, Replay
                     [](const Series& series) { return std::pair(series.recovery_sum(), series.end_micros()); });
   const Series* selected = nullptr;
   std::set<ClockMicros> cluster_times;
-  // Intervals overlap only if a recovery has set the cluster time back. The later series then wins.
+  // Intervals overlap if a recovery has set the cluster time back. The later series then wins.
   for (const Series& series : all_series) {
     const std::vector<ClockMicros> times = options.is_cluster_time
                                                ? std::vector{options.time_micros}
                                                : backup::list_cluster_times(series.wall_offsets(), options.time_micros);
     if (std::ranges::none_of(times, [&](ClockMicros micros) { return find_base_copy(series, micros); })) continue;
-    if (selected != nullptr && selected->recovery_sum() != series.recovery_sum()) cluster_times.clear();
+    const bool follows_recovery = selected != nullptr && selected->recovery_sum() != series.recovery_sum();
+    // A keyspace that release 0.6 created without a clock has the creation time of its dropped namesake (K1620).
+    if (selected != nullptr && !follows_recovery && times.size() == 1 && cluster_times.contains(times.front()))
+      continue;
+    if (follows_recovery) cluster_times.clear();
     cluster_times.insert(times.begin(), times.end());
     selected = &series;
   }

@@ -212,7 +212,7 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   TIDEMARK_ASSIGN_OR_RETURN(progress.wall_offsets, check_cluster_record());
   TIDEMARK_RETURN_IF_ERROR(start_new_series(round.schemas, round.start_micros));
   TIDEMARK_RETURN_IF_ERROR(remove_old_series(round.start_micros));
-  const bool continues_search = options_.keyspace_name.empty() && label_.search_end_micros() != 0;
+  const bool continues_search = search_end_micros_ != 0;
   if (open_series_.empty() && !continues_search) {
     TIDEMARK_RETURN_IF_ERROR(store_search_end(round.start_micros - kClockErrorMicros));
     count_keyspaces(progress);
@@ -227,10 +227,10 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   source_.wait_until(round.end_micros);
   TIDEMARK_RETURN_IF_ERROR(request_closure(source_, round.end_micros, options_.thread_count));
   TIDEMARK_RETURN_IF_ERROR(continue_base_copies(round.end_micros + kCopySliceMicros));
-  TIDEMARK_ASSIGN_OR_RETURN(round.fetched, fetch_history(source_, store_, open_series_,
-                                                         continues_search ? label_.search_end_micros()
-                                                                          : round.start_micros - kClockErrorMicros,
-                                                         round.end_micros, options_.thread_count));
+  TIDEMARK_ASSIGN_OR_RETURN(
+      round.fetched, fetch_history(source_, store_, open_series_,
+                                   continues_search ? search_end_micros_ : round.start_micros - kClockErrorMicros,
+                                   round.end_micros, options_.thread_count));
   TIDEMARK_ASSIGN_OR_RETURN(round.later_schemas, read_schemas());
   TIDEMARK_ASSIGN_OR_RETURN(round.wall_offsets, check_cluster_record());
   progress.wall_offsets = round.wall_offsets;
@@ -321,6 +321,7 @@ absl::StatusOr<backup::WallOffsets> Archiver::check_cluster_record() {
 absl::Status Archiver::load_archive(ClockMicros now_micros) {
   TIDEMARK_ASSIGN_OR_RETURN(label_, store_.read_label());
   if (!options_.keyspace_name.empty()) return load_series(options_.keyspace_name, now_micros);
+  search_end_micros_ = label_.search_end_micros();
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<std::string> names, store_.list_keyspace_names());
   for (const std::string& name : names) TIDEMARK_RETURN_IF_ERROR(load_series(name, now_micros));
   return absl::OkStatus();
@@ -331,6 +332,9 @@ absl::Status Archiver::load_series(const std::string& keyspace_name, ClockMicros
   if (!all_series.ok()) return suspend_keyspace(keyspace_name, all_series.status(), now_micros);
   for (Series& series : *all_series) {
     TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));
+    // The label describes only the rounds of all keyspaces.
+    if (!options_.keyspace_name.empty() && series.has_recovery_sum())
+      search_end_micros_ = std::max<ClockMicros>(search_end_micros_, series.fetched_micros());
     const uint64_t keyspace_id = series.keyspace().keyspace_id();
     (series.end_reason().empty() ? open_series_[keyspace_id] : ended_series_.emplace_back()) = std::move(series);
   }
@@ -400,9 +404,12 @@ absl::Status Archiver::start_new_series(const Schemas& schemas, ClockMicros now_
   return absl::OkStatus();
 }
 
-bool Archiver::can_start_at_creation(const KeyspaceDescriptor& keyspace) const {
-  return find_min_retention_seconds(keyspace.options()) != 0 &&
-         keyspace.statement_times().creation_micros() > kMaxWriteAgeMicros &&
+bool Archiver::should_start_at_creation(const KeyspaceDescriptor& keyspace, ClockMicros now_micros) const {
+  const ClockMicros creation_micros = keyspace.statement_times().creation_micros();
+  // If the keyspace was created after a round of this archive, expired history is a gap, which its series reports.
+  const bool follows_round = search_end_micros_ != 0 && creation_micros + kMaxWriteAgeMicros > search_end_micros_;
+  return find_min_retention_seconds(keyspace.options()) != 0 && creation_micros > kMaxWriteAgeMicros &&
+         (follows_round || is_creation_retained(keyspace, now_micros)) &&
          std::ranges::none_of(ended_series_, [&](const Series& ended) {
            return ended.keyspace().keyspace_id() == keyspace.keyspace_id();
          });
@@ -425,26 +432,21 @@ absl::StatusOr<std::vector<Series>> Archiver::start_dropped_series(
   std::vector<Series> new_series;
   for (const auto& [keyspace_id, keyspace] : keyspaces) {
     const bool is_selected = options_.keyspace_name.empty() || options_.keyspace_name == keyspace.name();
-    if (!is_selected || is_suspended(keyspace.name()) || !can_start_at_creation(keyspace)) continue;
-    // Expired history is a gap only if the keyspace was created after a round of this archive.
-    const bool follows_round =
-        label_.search_end_micros() != 0 &&
-        keyspace.statement_times().creation_micros() + kMaxWriteAgeMicros > label_.search_end_micros();
-    if (!follows_round && !is_creation_retained(keyspace, now_micros)) continue;
+    if (!is_selected || is_suspended(keyspace.name()) || !should_start_at_creation(keyspace, now_micros)) continue;
     TIDEMARK_RETURN_IF_ERROR(store_.write_series(new_series.emplace_back(make_series_from_creation(keyspace))));
   }
   return new_series;
 }
 
 absl::Status Archiver::store_search_end(ClockMicros end_micros) {
+  search_end_micros_ = end_micros;
   if (!options_.keyspace_name.empty()) return absl::OkStatus();
   label_.set_search_end_micros(end_micros);
   return store_.write_label(label_);
 }
 
 absl::StatusOr<Series> Archiver::create_series(const KeyspaceDescriptor& keyspace, ClockMicros now_micros) {
-  if (can_start_at_creation(keyspace) && is_creation_retained(keyspace, now_micros))
-    return make_series_from_creation(keyspace);
+  if (should_start_at_creation(keyspace, now_micros)) return make_series_from_creation(keyspace);
   Series series;
   series.set_series_id(generate_nonzero_id<uint64_t>());
   *series.mutable_keyspace() = keyspace;

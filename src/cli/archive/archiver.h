@@ -67,7 +67,8 @@ class Archiver {
   absl::StatusOr<backup::WallOffsets> check_cluster_record();
   absl::StatusOr<Schemas> read_schemas();
   absl::Status start_new_series(const Schemas& schemas, ClockMicros now_micros);
-  [[nodiscard]] bool can_start_at_creation(const catalog::KeyspaceDescriptor& keyspace) const;
+  [[nodiscard]] bool should_start_at_creation(const catalog::KeyspaceDescriptor& keyspace,
+                                              ClockMicros now_micros) const;
   // Makes this round fetch every write that still has the previous retention.
   absl::Status enforce_changed_retentions(const Schemas& schemas);
   // For the keyspaces that were created and dropped between two rounds.
@@ -91,6 +92,8 @@ class Archiver {
   const ArchiverOptions options_;
   bool is_loaded_ = false;
   backup::ArchiveLabel label_;
+  // Up to this version, the history was searched for the selected keyspaces. Zero before the archive's first round.
+  ClockMicros search_end_micros_ = 0;
   ClockMicros last_copy_end_micros_ = 0;
   std::map<uint64_t, backup::Series> open_series_;  // By keyspace id.
   std::vector<backup::Series> ended_series_;

@@ -17,6 +17,7 @@ void print_transfer_report(std::string_view verb, const backup::Manifest& manife
   report.set_keyspace_count(manifest.schema().keyspaces_size());
   report.set_table_count(manifest.schema().tables_size());
   report.set_role_count(manifest.schema().roles_size());
+  report.mutable_warnings()->MergeFrom(manifest.warnings());
   for (const catalog::KeyspaceDescriptor& keyspace : manifest.schema().keyspaces()) {
     const catalog::RestorePhase phase = get_restore_mark(keyspace.options()).phase;
     if (phase == catalog::RestorePhase::kLoading) {

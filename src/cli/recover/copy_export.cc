@@ -146,8 +146,13 @@ class Exporter {
       catalogs_.push_back({std::move(catalog), is_replaced(copy)});
     }
     if (!damaged_ids.empty()) {
-      report_.add_warnings(fmt::format("shards {} are damaged, so their rows may be missing, outdated or undeleted",
-                                       fmt::join(damaged_ids, ", ")));
+      manifest_.add_warnings(fmt::format("shards {} are damaged, so their rows may be missing, outdated or undeleted",
+                                         fmt::join(damaged_ids, ", ")));
+    }
+    if (const std::vector<uint32_t>& incomplete_ids = node_.get_incomplete_shard_ids(); !incomplete_ids.empty()) {
+      manifest_.add_warnings(
+          fmt::format("the export LACKS ALL ROWS of {} shards that the node had not finished copying: {}",
+                      incomplete_ids.size(), fmt::join(incomplete_ids, ", ")));
     }
     return absl::OkStatus();
   }
@@ -175,7 +180,8 @@ class Exporter {
       loss.set_table_id(key.first);
       loss.set_description(key.second);
       loss.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
-      report_.add_warnings(fmt::format("table id {:016x}, in {} shards: {}", key.first, shard_ids.size(), key.second));
+      manifest_.add_warnings(
+          fmt::format("table id {:016x}, in {} shards: {}", key.first, shard_ids.size(), key.second));
     }
     if (!losses.empty())
       report_.add_warnings(

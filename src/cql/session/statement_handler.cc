@@ -85,12 +85,20 @@ Duration get_change_age(const ClientRequest& request) {
   return age - (request.client->loop.scheduler.get_time() - request.arrival_time);
 }
 
-// Holds or refuses a schema or role change because of its timestamp.
+// Holds or refuses a schema or role change because of its timestamp, or while the node has no clock.
 Coroutine<absl::Status> admit_change(ClientRequest& request, Consistency consistency) {
   while (true) {
     TIDEMARK_CO_ASSIGN_OR_RETURN(const Duration hold_time, request.check_timestamp(/*is_write=*/true));
     if (hold_time <= Duration::zero()) break;
     co_await sleep_for(request.client->loop.scheduler, hold_time);
+  }
+  // The catalog orders changes by their starts, and backups and archives read the recorded times.
+  constexpr Duration kClockPollInterval = std::chrono::milliseconds(20);
+  const MonotonicTime deadline = request.client->loop.scheduler.get_time() + std::chrono::seconds(1);
+  while (!request.client->loop.database.read_clock()) {
+    if (request.client->loop.scheduler.get_time() > deadline)
+      co_return make_unavailable_error(consistency, "The node's clock is not synchronized with its peers");
+    co_await sleep_for(request.client->loop.scheduler, kClockPollInterval);
   }
   const std::chrono::duration<double> age = get_change_age(request);
   if (age <= kMaxSchemaChangeAge) co_return absl::OkStatus();

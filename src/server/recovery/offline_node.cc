@@ -89,6 +89,7 @@ class ScratchNode final : public OfflineNode {
 
   [[nodiscard]] const cluster::ClusterRecord& get_record() const override { return record_; }
   [[nodiscard]] const std::vector<replication::proto::CopyReport>& get_copies() const override { return copies_; }
+  [[nodiscard]] const std::vector<uint32_t>& get_incomplete_shard_ids() const override { return incomplete_ids_; }
   CopyAccess get_access() override { return make_copy_access(*loop_, *host_, directory_->get_replica_store(0)); }
 
   absl::StatusOr<bool> accept_damage(ShardId shard_id) override {
@@ -153,6 +154,12 @@ class ScratchNode final : public OfflineNode {
         copies_.push_back(std::move(copy));
       }
     });
+    for (const auto& [shard_id, assignment] : assignments) {
+      const bool is_assigned = assignment.placement[region] == node_id || assignment.incoming[region] == node_id;
+      if (is_assigned &&
+          std::ranges::count(copies_, to_underlying(shard_id), &replication::proto::CopyReport::shard_id) == 0)
+        incomplete_ids_.push_back(to_underlying(shard_id));
+    }
     return absl::OkStatus();
   }
 
@@ -165,6 +172,7 @@ class ScratchNode final : public OfflineNode {
   std::promise<absl::Status> replay_;
   std::unique_ptr<replication::ShardHost> host_;
   std::vector<replication::proto::CopyReport> copies_;
+  std::vector<uint32_t> incomplete_ids_;
 };
 
 }  // namespace

@@ -32,6 +32,8 @@ class OfflineNode {
   [[nodiscard]] virtual const cluster::ClusterRecord& get_record() const = 0;
   // The complete copies, as they were after the replay.
   [[nodiscard]] virtual const std::vector<replication::proto::CopyReport>& get_copies() const = 0;
+  // The other shards that its cluster record assigns to it.
+  [[nodiscard]] virtual const std::vector<uint32_t>& get_incomplete_shard_ids() const = 0;
   virtual CopyAccess get_access() = 0;
 
   // Reads the whole copy, and makes what remains of its damaged ranges readable. Returns whether it had any.

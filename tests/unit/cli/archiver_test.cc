@@ -94,7 +94,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     schema.mutable_tables(0)->mutable_next_generation_start()->set_clock_micros(now_micros);
     finish_drop();
     *notice.mutable_keyspace() = schema.keyspaces(0);
-    store_.apply_mutation({}, make_history_mutation({kKeyspaceId, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
+    store_.apply_mutation({}, make_history_mutation({keyspace_id, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
                                                     notice.SerializeAsString()));
     schema.Clear();
   }
@@ -105,7 +105,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
   void write_row(const std::string& key, bool is_delete = false, ClockMicros cell_micros = 0) {
     MutationBuilder builder(catalog::get_store_name(schema.tables(0)), key);
     if (const uint32_t seconds = schema.keyspaces(0).options().history_retention_seconds(); seconds != 0)
-      builder.keep_history(kKeyspaceId, seconds);
+      builder.keep_history(keyspace_id, seconds);
     cell_micros == 0 ? builder.begin_row("") : builder.begin_versioned_row("", {cell_micros});
     is_delete ? builder.delete_row() : builder.set_cell(1, "value");
     std::string mutation = builder.finish_mutation();
@@ -139,7 +139,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     std::vector<batch::Part> parts;
     for (const catalog::TableDescriptor& table : planned.tables()) {
       MutationBuilder builder(catalog::get_store_name(table), table.name());
-      builder.keep_history(kKeyspaceId, 600);
+      builder.keep_history(keyspace_id, 600);
       builder.begin_row("");
       builder.set_cell(1, "value");
       parts.push_back({get_partition_shard(table.name()), builder.finish_mutation()});
@@ -210,6 +210,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
   }
 
   ClockMicros now_micros = 1'900'000'000 * kSecond;
+  uint64_t keyspace_id = kKeyspaceId;  // Of the history entries.
   backup::Schema schema;
   cluster::ClusterRecord record;
   std::optional<format::FormatGate> format_gate{format::kFormat6};
@@ -222,7 +223,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     catalog::RemovalNotice notice;
     *notice.mutable_keyspace() = schema.keyspaces(0);
     *notice.mutable_table() = table;
-    store_.apply_mutation({}, make_history_mutation({kKeyspaceId, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
+    store_.apply_mutation({}, make_history_mutation({keyspace_id, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
                                                     notice.SerializeAsString()));
   }
 
@@ -375,6 +376,58 @@ TEST_F(ArchiverTest, KeyspaceThatLivesBetweenTwoRoundsIsArchived) {
 }
 
 // L12. The round that waited for the damaged range must notice it, although the row is above its end.
+// K1621. The parameter is the age of the keyspace at its first round, in seconds. Its retention is 60 s.
+class NewKeyspaceTest : public ArchiverTest, public testing::WithParamInterface<ClockMicros> {};
+
+TEST_P(NewKeyspaceTest, IsArchivedFromItsCreationOrHasAGap) {
+  const backup::Schema schema = std::exchange(cluster_.schema, {});
+  run_rounds(1);
+  cluster_.schema = schema;
+  cluster_.schema.mutable_keyspaces(0)->mutable_options()->set_history_retention_seconds(60);
+  const ClockMicros time_micros = write_row("a");
+  cluster_.now_micros += GetParam() * kSecond;
+  restart_archiver();
+  const bool has_expired = GetParam() > 60;
+  EXPECT_EQ(run_rounds(1).gaps.size(), has_expired ? 1 : 0);
+  EXPECT_EQ(run_rounds(3).pending_keyspace_count, 0);
+  EXPECT_EQ(restore_keys(time_micros).value_or(Keys()), has_expired ? Keys() : Keys({"a"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ages, NewKeyspaceTest, testing::Values(12, 70));
+
+// K1621
+TEST_F(ArchiverTest, SelectedKeyspaceThatLivesBetweenTwoRoundsIsArchived) {
+  const backup::Schema schema = cluster_.schema;
+  const ArchiverOptions options{.keyspace_name = "shop", .thread_count = 1};
+  restart_archiver(options);
+  run_rounds(1);
+  cluster_.drop_keyspace();
+  run_rounds(1);
+  cluster_.schema = schema;
+  cluster_.schema.mutable_keyspaces(0)->set_keyspace_id(++cluster_.keyspace_id);
+  cluster_.schema.mutable_keyspaces(0)->mutable_statement_times()->set_creation_micros(cluster_.now_micros);
+  cluster_.schema.mutable_tables(0)->set_keyspace_id(cluster_.keyspace_id);
+  const ClockMicros time_micros = write_row("a");
+  cluster_.drop_keyspace();
+  cluster_.now_micros += 15 * kSecond;
+  restart_archiver(options);
+  run_rounds(2);
+  EXPECT_EQ(restore_keys(time_micros).value_or(Keys()), Keys({"a"}));
+}
+
+// K1620
+TEST_F(ArchiverTest, SuccessorWithTheSameCreationTimeDoesNotHideDroppedKeyspace) {
+  const backup::Schema schema = cluster_.schema;
+  const ClockMicros time_micros = write_row("a");
+  cluster_.drop_keyspace();
+  run_rounds(2);
+  *cluster_.schema.add_keyspaces() = schema.keyspaces(0);
+  cluster_.schema.mutable_keyspaces(0)->set_keyspace_id(kKeyspaceId + 1);
+  run_rounds(1);
+  ASSERT_EQ(count_objects("series-"), 2);
+  EXPECT_EQ(restore_keys(time_micros).value_or(Keys()), Keys({"a"}));
+}
+
 TEST_F(ArchiverTest, AcceptedLossIsAGap) {
   run_rounds(1);
   const ClockMicros time_micros = write_row("a");

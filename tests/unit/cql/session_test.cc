@@ -375,6 +375,16 @@ TEST_F(SessionTest, PlainReadWaitsForTheClockWhateverItsTimestamp) {
   EXPECT_EQ(frames[0].opcode, Opcode::kResult) << frames[0].body;
 }
 
+// K1620
+TEST_F(SessionTest, SchemaChangeNeedsTheClock) {
+  const std::string body = encode_query_body("CREATE KEYSPACE undated");
+  database.is_clock_synchronized = false;
+  EXPECT_EQ(run_request(get_session(), Opcode::kQuery, body).get_error_code(), ErrorCode::kUnavailable);
+  cluster.schedule_task(500ms, [this] { database.is_clock_synchronized = true; });
+  const TestFrame response = run_request(get_session(), Opcode::kQuery, body);
+  EXPECT_EQ(response.opcode, Opcode::kResult) << response.body;
+}
+
 TEST_F(SessionTest, StatisticsNameTheHotKeyAndTheSlowRequest) {
   get_session().receive_bytes(encode_inserts("heavy", 5000) + encode_inserts("light", 5000, 5000));
   await_frames(get_session());

@@ -1,0 +1,46 @@
+"""Exports of a node that lacks rows (K1622, K1623)."""
+
+from pathlib import Path
+
+from support.backups import run_transfer
+from support.cluster import LocalCluster
+from support.exports import export_node
+from support.item_table import start_item_cluster
+from support.promises import check_promise, mark_open_bug
+from support.release_clusters import insert_items
+from support.waiting import wait_until
+
+SHARD_COUNT = 256
+
+
+def test_export_and_its_restore_name_the_missing_shards(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster, directory = new_cluster, tmp_path / "export"
+    start_item_cluster(cluster, node_count=4)
+    # A rebuild needs both peers, so the shards that node 2 shares with node 3 stay empty.
+    cluster.kill_nodes(3)
+    cluster.wipe_disk(2)
+    wait_until(lambda: cluster.read_cluster_status()["healthy_shard_count"] < SHARD_COUNT // 2, "node 2 is down")
+    cluster.restart_nodes(2, wait=False)
+    wait_until(
+        lambda: cluster.read_cluster_status()["healthy_shard_count"] == SHARD_COUNT // 2,
+        "the other shards are rebuilt",
+        120,
+    )
+    export_report = export_node(cluster, 2, directory)
+    restore_report = run_transfer(cluster, "restore", directory, "--verify-only")
+    for report in (export_report, restore_report):
+        assert any("LACKS ALL ROWS of 128 shards" in warning for warning in report["warnings"]), report["warnings"]
+
+
+@mark_open_bug("K1623")
+def test_export_reports_erased_end_of_log(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster, row_count = new_cluster, 100
+    start_item_cluster(cluster)
+    insert_items(cluster, 2, range(row_count), "erased-value")
+    cluster.kill_nodes(2)
+    segments = sorted((cluster.nodes[2].data_directory / "log").glob("segment-0*"))
+    path = [segment for segment in segments if b"erased-value" in segment.read_bytes()][-1]
+    contents = path.read_bytes()
+    path.write_bytes(contents[: contents.index(b"erased-value")].ljust(len(contents), b"\0"))
+    report = export_node(cluster, 2, tmp_path / "export")
+    check_promise(report["row_count"] == row_count or bool(report["warnings"]), True, "EXPORT.1: all rows or a warning")
