@@ -654,6 +654,10 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | open | none |
 | [K1493](bugs/K1493-former-time-servers-stay-excluded.md) | Former time servers stay excluded for 5 s after the next failure | fixed | `RepeatedServerFailureTest.RecoveredServersReplaceTheirSuccessorsWithoutDelay` |
 | [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | fixed | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
+| [K1620](bugs/K1620-catalog-change-without-clock.md) | A schema or role change without a clock misleads later restores | fixed | `SessionTest.SchemaChangeNeedsTheClock`, `ArchiverTest.SuccessorWithTheSameCreationTimeDoesNotHideDroppedKeyspace` |
+| [K1621](bugs/K1621-archive-omits-new-keyspace.md) | `archive --once` exits with 0 although a new keyspace's first writes are not archived | fixed | `NewKeyspaceTest` and `ArchiverTest.SelectedKeyspaceThatLivesBetweenTwoRoundsIsArchived` in `tests/unit/cli/archiver_test.cc` |
+| [K1622](bugs/K1622-export-omits-unfinished-shards.md) | An export omits the shards of an unfinished rebuild without a warning | fixed | `tests/regression/recovery/test_incomplete_export.py::test_export_and_its_restore_name_the_missing_shards` |
+| [K1623](bugs/K1623-export-misses-erased-log-end.md) | An export does not notice that the end of a crashed node's log was erased | open | `tests/regression/recovery/test_incomplete_export.py::test_export_reports_erased_end_of_log` |
 | [F56](bugs/F56-keyspace-drop-fails-other-tenants.md) | One `DROP KEYSPACE` of thousands of tables fails other tenants' writes | fixed | `JournaledStoreTest.ReclaimsABurstOfDropsInBoundedBatches` |
 | [F52](bugs/F52-index-makes-query-time-out.md) | An index makes a valid query time out, and fails other tenants' reads | fixed | `LookupCostTest` in `tests/unit/storage/secondary_index_test.cc` |
 | [F53](bugs/F53-indexed-collections-fail-other-tenants.md) | Writes of indexed collections fail other tenants' writes | fixed | `AmplifiedWriteTest.EachIndexEntryOfAWriteCounts`, `SecondaryIndexTest.FullStoreDefersOnlyTheEntriesOfAmplifiedWrites` |
