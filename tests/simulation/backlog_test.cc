@@ -89,6 +89,44 @@ TEST_F(BacklogTest, RestartedSourcesRefillTheirBacklogsFromTheLog) {
   EXPECT_LT(get_read_bytes() - read_bytes, kWriteCount * storage::kBlockBytes / 4);
 }
 
+class ManyBacklogsTest : public ScriptedCluster {
+ protected:
+  static constexpr size_t kTestShardCount = 32;
+
+  ManyBacklogsTest() : ScriptedCluster({.log = {.max_delay = 200us}}, /*node_count=*/6, kTestShardCount) {}
+
+  void write_to_all_shards(uint32_t node_id, const std::string& key) {
+    for (size_t index = 0; index < kTestShardCount; ++index)
+      start_write(
+          node_id, key, "value", [](const Answer&) {}, static_cast<ShardId>(index));
+    simulator_.run_for(1s);
+  }
+};
+
+// F62. Each restart makes a stream's sequence jump by millions.
+TEST_F(ManyBacklogsTest, JumpsCostNoRequests) {
+  constexpr int kRestartCount = 6;
+  set_isolated(3, true);
+  for (int index = 0; index < kRestartCount; ++index) {
+    const uint32_t node_id = 1 + index % 2;
+    get_node(node_id).crash_node(false);
+    get_node(node_id).start_node();
+    simulator_.run_for(5s);
+    write_to_all_shards(node_id, std::to_string(index));
+  }
+  simulator_.run_for(5s);
+  size_t request_count = 0;
+  cluster_.network.edit_message = [&](const Route& route, std::string& message) {
+    if (route.protocol != Protocol::kReplication) return;
+    request_count += static_cast<MessageType>(message.front()) == MessageType::kBacklogRequest ? 1 : 0;
+  };
+  set_isolated(3, false);
+  EXPECT_TRUE(simulator_.run_until([this] { return cluster_.find_divergence().empty(); }, 5s))
+      << cluster_.find_divergence();
+  EXPECT_GE(request_count, kTestShardCount);
+  EXPECT_LE(request_count, 2 * kReplicaCount * kTestShardCount);
+}
+
 TEST_F(BacklogTest, DamagedBacklogsCostNeitherDiskNorSnapshot) {
   write_during_outage();
   for (const uint32_t node_id : {1, 2}) {

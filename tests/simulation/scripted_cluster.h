@@ -44,7 +44,7 @@ class ScriptedCluster : public testing::Test {
 
   // Deletes the key if `value` is nullopt.
   void start_write(uint32_t node_id, const std::string& key, const std::optional<std::string>& value,
-                   Callback<Answer> on_done) {
+                   Callback<Answer> on_done, ShardId shard_id = kShardId) {
     coordination::NodeDatabase& database = *get_node(node_id).get_boot()->database;
     const std::optional<clock::AssignedVersion> assigned = database.assign_current_version();
     if (!assigned) return on_done({replication::Outcome::kUnavailable});
@@ -53,7 +53,7 @@ class ScriptedCluster : public testing::Test {
     value ? builder.set_cell(0, *value) : builder.delete_row();
     std::string mutation = builder.finish_mutation();
     stamp_mutation(mutation, assigned->version);
-    database.write_mutation(*assigned, kShardId, std::move(mutation),
+    database.write_mutation(*assigned, shard_id, std::move(mutation),
                             [this, start = simulator_.get_time(), on_done = std::move(on_done)](auto result) mutable {
                               on_done({result.outcome, simulator_.get_time() - start});
                             });

@@ -17,6 +17,7 @@ void Backlog::finish_old_entries() {
 
 void Backlog::append_entry(OpenBlock& block, const Entry& entry) {
   thread_local std::string body;
+  if (entry.span > 1) jumps_[entry.sequence] = entry.get_previous();
   body.clear();
   encode_value(body, entry);
   if (entry.get_previous() != block.range.through || block.records.size() + body.size() > block_bytes_) {
@@ -37,6 +38,7 @@ void Backlog::store_block(OpenBlock& block) {
 }
 
 void Backlog::release_through(Sequence sequence) {
+  jumps_.erase(jumps_.begin(), jumps_.upper_bound(sequence));
   while (!stored_blocks_.empty() && stored_blocks_.begin()->first <= sequence) {
     scratch_space_.release_block(stored_blocks_.begin()->second.location);
     stored_blocks_.erase(stored_blocks_.begin());
@@ -58,6 +60,13 @@ SequenceRange Backlog::get_first_run() {
   }
   return {after,
           new_block_.range.contains_successor(stored_run_.through) ? new_block_.range.through : stored_run_.through};
+}
+
+std::vector<SequenceRange> Backlog::list_jumps(Sequence after, size_t max_count) const {
+  std::vector<SequenceRange> jumps;
+  for (auto jump = jumps_.upper_bound(after); jump != jumps_.end() && jumps.size() < max_count; ++jump)
+    jumps.push_back({jump->second, jump->first});
+  return jumps;
 }
 
 Backlog::Excerpt Backlog::select_entries(SequenceRange range, size_t max_bytes) const {

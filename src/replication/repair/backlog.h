@@ -40,12 +40,17 @@ class Backlog {
   // The first run of consecutive entries. Empty if there is no entry.
   [[nodiscard]] SequenceRange get_first_run();
 
+  // The first `max_count` entries above `after` that span several sequences, in ascending order.
+  [[nodiscard]] std::vector<SequenceRange> list_jumps(Sequence after, size_t max_count) const;
+
   // Selects about `max_bytes` of consecutive entries from the start of `range`, in whole blocks. Empty if the entry
   // that follows `range.after` is missing.
   [[nodiscard]] Excerpt select_entries(SequenceRange range, size_t max_bytes) const;
 
-  // The memory that locates the stored blocks.
-  [[nodiscard]] size_t get_index_bytes() const { return stored_blocks_.size() * sizeof(StoredBlocks::value_type); }
+  // The memory that locates the stored blocks and the jumps.
+  [[nodiscard]] size_t get_index_bytes() const {
+    return stored_blocks_.size() * sizeof(StoredBlocks::value_type) + jumps_.size() * sizeof(SequenceRange);
+  }
 
  private:
   struct OpenBlock {
@@ -66,6 +71,7 @@ class Backlog {
   const ShardId shard_id_;
   const size_t block_bytes_;
   StoredBlocks stored_blocks_;
+  absl::btree_map<Sequence, Sequence> jumps_;  // An entry's sequence -> the previous one.
   OpenBlock new_block_;
   OpenBlock old_block_;
   SequenceSet old_sequences_;

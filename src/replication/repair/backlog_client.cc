@@ -9,6 +9,21 @@ namespace {
 // A source drops requests beyond 256, from all its peers together.
 constexpr size_t kMaxRequestCountPerSource = 48;
 
+// Shortens `range` to at most `max_count` entries, and returns their number.
+uint64_t limit_entry_count(SequenceRange& range, std::span<const SequenceRange> jumps, uint64_t max_count) {
+  uint64_t skipped_count = 0;
+  for (const SequenceRange jump : jumps) {
+    const Sequence after = std::max(jump.after, range.after);
+    const Sequence through = std::min(jump.through, range.through);
+    if (after >= through) continue;
+    if (after - range.after - skipped_count >= max_count) break;
+    skipped_count += through - after - 1;
+  }
+  const uint64_t entry_count = std::min(range.through - range.after - skipped_count, max_count);
+  range.through = range.after + skipped_count + entry_count;
+  return entry_count;
+}
+
 }  // namespace
 
 size_t BacklogClient::get_max_request_count() const {
@@ -31,14 +46,14 @@ SequenceSet BacklogClient::get_requested(ShardId shard_id, RegionIndex stream) c
   return requested;
 }
 
-void BacklogClient::send_request(NodeId source_id, ShardId shard_id, RegionIndex stream, SequenceRange range) {
+void BacklogClient::send_request(NodeId source_id, ShardId shard_id, RegionIndex stream, SequenceRange range,
+                                 std::span<const SequenceRange> jumps) {
   Source& source = sources_[source_id];
   const size_t record_bytes = std::min(source.record_bytes, context_.options.entry_reply_bytes);
-  const uint64_t entry_count = std::min(range.through - range.after, context_.options.entry_reply_bytes / record_bytes);
-  range.through = range.after + entry_count;
+  const uint64_t entry_count = limit_entry_count(range, jumps, context_.options.entry_reply_bytes / record_bytes);
   const RequestId request_id = context_.allocate_request_id();
   requests_[request_id] = {
-      source_id, shard_id, stream, range, entry_count * record_bytes, context_.scheduler.get_time()};
+      source_id, shard_id, stream, range, entry_count, entry_count * record_bytes, context_.scheduler.get_time()};
   ++source.request_count;
   source.requested_bytes += entry_count * record_bytes;
   context_.send_message(source_id, shard_id, MessageType::kBacklogRequest,
@@ -66,10 +81,10 @@ void BacklogClient::handle_reply(NodeId sender_id, const BacklogReplyMessage& re
     }
     return finish_request(reply.request_id);
   }
-  // No entry has a smaller record. A jump between boots would otherwise distort the average.
+  // No entry has a smaller record. A jump that the source has not named would otherwise distort the average.
   constexpr size_t kMinRecordBytes = 8;
-  sources_.at(sender_id).record_bytes =
-      std::max(reply.records.size() / (reply.through - request.range.after), kMinRecordBytes);
+  const uint64_t entry_count = std::min(reply.through - request.range.after, request.entry_count);
+  sources_.at(sender_id).record_bytes = std::max(reply.records.size() / entry_count, kMinRecordBytes);
   request.has_reply = true;
   request.range.through = reply.through;
   importer_.import_records(sender_id, std::string(reply.records),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "replication/repair/entry_importer.h"
 
@@ -13,8 +14,9 @@ class BacklogClient {
   BacklogClient(HostContext& context, EntryImporter& importer, Task on_request_end)
       : context_(context), importer_(importer), on_request_end_(std::move(on_request_end)) {}
 
-  // Requests the start of `range`.
-  void send_request(NodeId source_id, ShardId shard_id, RegionIndex stream, SequenceRange range);
+  // Requests the start of `range`. Each of the ascending `jumps` counts as one entry.
+  void send_request(NodeId source_id, ShardId shard_id, RegionIndex stream, SequenceRange range,
+                    std::span<const SequenceRange> jumps);
   void handle_reply(NodeId sender_id, const BacklogReplyMessage& reply);
   void check_timeouts();
 
@@ -34,6 +36,7 @@ class BacklogClient {
     ShardId shard_id{};
     RegionIndex stream = 0;
     SequenceRange range;
+    uint64_t entry_count = 0;  // In `range`, as far as the source has named its jumps.
     size_t expected_bytes = 0;
     MonotonicTime send_time;
     bool has_reply = false;

@@ -49,7 +49,8 @@ bool RepairScheduler::repair_stream(ReplicaState& replica, RegionIndex stream) {
     const NodeId source_id = replica.peers.get_holder(step->source).node_id;
     switch (step->method) {
       case RepairMethod::kBacklog:
-        backlog_client_.send_request(source_id, replica.shard_id, stream, step->range);
+        backlog_client_.send_request(source_id, replica.shard_id, stream, step->range,
+                                     replica.peers[step->source].backlog_jumps[stream]);
         break;
       case RepairMethod::kLogScan:
         scan_client_.add_range(source_id, replica.shard_id, stream, step->range);

@@ -71,6 +71,10 @@ void PeerSet::record_status(const proto::Status& status, MonotonicTime now) {
   for (const proto::EntryRange& run : status.backlog_runs()) {
     if (run.stream() < kReplicaCount) peer.backlog_runs[run.stream()] = {run.after(), run.through()};
   }
+  peer.backlog_jumps = {};
+  for (const proto::EntryRange& jump : status.backlog_jumps()) {
+    if (jump.stream() < kReplicaCount) peer.backlog_jumps[jump.stream()].push_back({jump.after(), jump.through()});
+  }
   peer.phase = static_cast<ReplicaPhase>(status.phase());
   peer.is_verified = (peer.is_verified || status.is_joined()) && !is_displaced(peer.phase);
   peer.has_skipped_own_entries = status.has_skipped_recipient_entries();

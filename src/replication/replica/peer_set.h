@@ -3,6 +3,7 @@
 #include <array>
 #include <bitset>
 #include <optional>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "base/scheduler.h"
@@ -28,8 +29,9 @@ struct Peer {
   MonotonicTime status_time;
   Vector applied{};
   Vector logged{};
-  Vector tail_fences{};                                     // Durable when it reported `logged`.
-  std::array<SequenceRange, kReplicaCount> backlog_runs{};  // By stream.
+  Vector tail_fences{};                                                   // Durable when it reported `logged`.
+  std::array<SequenceRange, kReplicaCount> backlog_runs{};                // By stream.
+  std::array<std::vector<SequenceRange>, kReplicaCount> backlog_jumps{};  // By stream, ascending.
   Vector fork_counts{};
   ClockMicros flushed_closed_micros = 0;
   ClockMicros closable_micros = 0;  // As in proto::Status.

@@ -9,6 +9,14 @@ namespace tidemark::replication {
 namespace {
 
 constexpr Duration kMinRenewalInterval = std::chrono::milliseconds(100);
+// Per stream. A later status names the next ones.
+constexpr size_t kMaxAdvertisedJumpCount = 16;
+
+void store_range(RegionIndex stream, SequenceRange range, proto::EntryRange& output) {
+  output.set_stream(stream);
+  output.set_after(range.after);
+  output.set_through(range.through);
+}
 
 // Whether the holder's predecessor is the same generation with a lower move count.
 bool has_adopted_move(const Holder& holder) {
@@ -259,10 +267,10 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
     const SequenceRange run = state_.streams.get_archive(stream).get_backlog_run();
     if (run.is_empty()) continue;
-    proto::EntryRange& range = *status.add_backlog_runs();
-    range.set_stream(stream);
-    range.set_after(run.after);
-    range.set_through(run.through);
+    store_range(stream, run, *status.add_backlog_runs());
+    const Backlog& backlog = *state_.streams.get_archive(stream).get_backlog();
+    for (const SequenceRange jump : backlog.list_jumps(contact.applied[stream], kMaxAdvertisedJumpCount))
+      store_range(stream, jump, *status.add_backlog_jumps());
   }
   context_.send_message(recipient_id, state_.shard_id, MessageType::kStatus, status);
 }
