@@ -9,6 +9,7 @@
 #include "lifecycle/directory_layout.h"
 #include "lifecycle/directory_survey.h"
 #include "lifecycle/lifecycle_journal.h"
+#include "server/startup/startup_plan.h"
 #include "storage/engine/manifest_mirror.h"
 #include "storage/log/log_recovery.h"
 
@@ -124,6 +125,10 @@ absl::StatusOr<Json> inspect_data_directory(const std::string& path, bool verifi
       report[key] = section.value_or(nullptr);
       if (!section.ok()) problems.push_back(std::string(section.status().message()));
     }
+  }
+  if (problems.empty()) {
+    const absl::Status status = server::StartupPlanner::check_directory_offline(file_system, path);
+    if (!status.ok()) problems.push_back(std::string(status.message()));
   }
   report["problems"] = problems;
   report["can_open"] = problems.empty();

@@ -57,8 +57,15 @@ absl::Status change_members(ClusterRecord& record, const std::vector<NodeId>& ad
   return absl::OkStatus();
 }
 
+absl::Status check_region_name(const std::string& name) {
+  if (name != "class") return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "a region cannot be named \"class\", which is a key of every keyspace's replication");
+}
+
 absl::Status rename_region(ClusterRecord& record, const std::string& old_name, const std::string& new_name,
                            const LivenessView& is_live) {
+  TIDEMARK_RETURN_IF_ERROR(check_region_name(new_name));
   auto& names = *record.mutable_region_names();
   const auto name = absl::c_find(names, old_name);
   if (name == names.end()) {
@@ -69,8 +76,8 @@ absl::Status rename_region(ClusterRecord& record, const std::string& old_name, c
   for (const Member& member : record.members()) {
     if (member.region() != name - names.begin() || !is_live(NodeId{member.node_id()})) continue;
     return absl::FailedPreconditionError(
-        fmt::format("node {} of region {:?} is not known to be down; repeat the command when `tidemark node status` "
-                    "lists all of the region's nodes as down",
+        fmt::format("node {} of region {:?} is not known to be down; repeat the command when no other region reaches "
+                    "any of its nodes, and `tidemark node status` lists them all as down",
                     member.node_id(), old_name));
   }
   *name = new_name;

@@ -20,9 +20,12 @@ absl::Status register_member(ClusterRecord& record, Member member);
 absl::Status change_members(ClusterRecord& record, const std::vector<NodeId>& added_ids,
                             const std::vector<NodeId>& removed_ids);
 
+// Returns InvalidArgument if drivers would misread `name`. A record that already has such a name stays valid.
+absl::Status check_region_name(const std::string& name);
+
 // Gives a lost region the name under which its new members register. Returns FailedPrecondition if the record has
 // neither name, or a member of the region is live, since its clients select their nodes by the name. Returns
-// InvalidArgument if `new_name` is empty or names another region.
+// InvalidArgument if `new_name` is empty, reserved or names another region.
 absl::Status rename_region(ClusterRecord& record, const std::string& old_name, const std::string& new_name,
                            const LivenessView& is_live);
 

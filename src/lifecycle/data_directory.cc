@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <filesystem>
 #include <future>
 #include <map>
 #include <thread>
@@ -32,14 +31,6 @@ constexpr std::chrono::seconds kOpenRetryInterval{1};
 // Keeps the search for unexplained data away from log replay and catch-up.
 constexpr std::chrono::seconds kReconciliationDelay{10};
 constexpr std::chrono::seconds kCollectionInterval{15};
-
-absl::Status create_missing_directories(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::exists(path, error) || !path.has_relative_path()) return absl::OkStatus();
-  TIDEMARK_RETURN_IF_ERROR(create_missing_directories(path.parent_path()));
-  TIDEMARK_RETURN_IF_ERROR(storage::get_posix_file_system().create_directory(path));
-  return storage::get_posix_file_system().sync_directory(path.parent_path());
-}
 
 void log_store_problems(const absl::StatusOr<StoreReport>& report) {
   if (!report.ok()) {
@@ -306,8 +297,7 @@ class DataDirectoryImpl final : public DataDirectory {
 absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::open_directory(DataDirectoryOptions options,
                                                                              std::vector<LoopBinding> loops) {
   if (options.path.empty()) return absl::InvalidArgumentError("the data directory's path is empty");
-  TIDEMARK_RETURN_IF_ERROR(create_missing_directories(std::filesystem::absolute(options.path)));
-  TIDEMARK_ASSIGN_OR_RETURN(auto lock, DirectoryLock::lock_directory(options.path));
+  TIDEMARK_ASSIGN_OR_RETURN(auto lock, DirectoryLock::create_locked_directory(options.path));
   auto directory = std::make_unique<DataDirectoryImpl>(std::move(options), std::move(loops), std::move(lock));
   TIDEMARK_RETURN_IF_ERROR(directory->open_when_space_allows());
   directory->start_loops();

@@ -7,6 +7,7 @@
 #include <array>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/status_macros.h"
 #include "storage/log/segmented_log.h"
 
@@ -14,6 +15,7 @@ namespace tidemark::lifecycle {
 namespace {
 
 constexpr const char* kManifestName = "manifest.json";
+constexpr const char* kSpareManifestName = "manifest.json.tmp";
 constexpr const char* kLogName = "log";
 constexpr const char* kJournalName = "journal";
 constexpr const char* kRowsName = "rows";
@@ -22,7 +24,7 @@ constexpr std::array kContentNames{kLogName, kJournalName, kRowsName};
 
 // The contents are lost, and are set aside.
 constexpr const char* kLostMarkerName = "reset-pending";
-// The contents have never been used, and are removed.
+// The contents have never been used, and are removed. The file is empty, or holds a reserved disk id.
 constexpr const char* kInitializingMarkerName = "initializing";
 // In the directory of lost contents, which may be the only copy of their data.
 constexpr const char* kProtectionMarkerName = "keep";
@@ -30,7 +32,14 @@ constexpr const char* kProtectionMarkerName = "keep";
 format::Feature make_renewal_feature() { return {.name = "disk_renewal", .first_release = "0.5"}; }
 
 bool is_allowed_without_manifest(const std::string& name) {
-  return name == kInitializingMarkerName || name == "manifest.json.tmp" || name == "lost+found";
+  return name == kInitializingMarkerName || name == kSpareManifestName || name == "lost+found";
+}
+
+// Needs no space if the file has the size of `contents`. Does not sync the directory.
+absl::Status overwrite_file(storage::FileSystem& file_system, const std::string& path, std::string_view contents) {
+  TIDEMARK_ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, storage::OpenMode::kWrite));
+  TIDEMARK_RETURN_IF_ERROR(file->write_at(0, contents));
+  return file->sync_contents();
 }
 
 }  // namespace
@@ -77,7 +86,26 @@ absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_supported_
 }
 
 absl::Status DirectoryLayout::write_manifest(const format::Manifest& manifest) {
-  return storage::replace_file(file_system_, path_, kManifestName, format::encode_manifest(manifest));
+  const std::string text = format::encode_manifest(manifest);
+  const std::string spare_path = get_entry_path(kSpareManifestName);
+  const auto spare = file_system_.open_file(spare_path, storage::OpenMode::kRead);
+  if (spare.ok() && (*spare)->get_size().value_or(0) == text.size()) {
+    TIDEMARK_RETURN_IF_ERROR(overwrite_file(file_system_, spare_path, text));
+    TIDEMARK_RETURN_IF_ERROR(file_system_.rename_entry(spare_path, get_entry_path(kManifestName)));
+    TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  } else {
+    TIDEMARK_RETURN_IF_ERROR(storage::replace_file(file_system_, path_, kManifestName, text));
+  }
+  return reserve_next_manifest(manifest);
+}
+
+// A node reads no message of a format that its manifest lacks, so it must be able to list that format on a full disk.
+absl::Status DirectoryLayout::reserve_next_manifest(const format::Manifest& manifest) {
+  if (manifest.active_format >= format::kNewestFormat) return absl::OkStatus();
+  const size_t size_bytes = format::encode_manifest(format::upgrade_manifest(manifest, format::kNewestFormat)).size();
+  const absl::Status status =
+      overwrite_file(file_system_, get_entry_path(kSpareManifestName), std::string(size_bytes, ' '));
+  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }
 
 absl::StatusOr<bool> DirectoryLayout::is_log_relabeled() const {
@@ -85,6 +113,14 @@ absl::StatusOr<bool> DirectoryLayout::is_log_relabeled() const {
   if (absl::IsDataLoss(manifest.status())) return false;
   TIDEMARK_RETURN_IF_ERROR(manifest.status());
   return *manifest && std::ranges::count((*manifest)->features, make_renewal_feature()) > 0;
+}
+
+absl::Status DirectoryLayout::reserve_disk_id(uint64_t disk_id) {
+  std::string payload;
+  append_fixed<uint64_t>(payload, disk_id);
+  TIDEMARK_RETURN_IF_ERROR(
+      overwrite_file(file_system_, get_entry_path(kInitializingMarkerName), storage::add_checksum(payload)));
+  return file_system_.sync_directory(path_);
 }
 
 absl::Status DirectoryLayout::begin_initialization(const format::Manifest& manifest) {
@@ -124,8 +160,11 @@ absl::StatusOr<bool> DirectoryLayout::is_reset_pending() const {
 
 absl::Status DirectoryLayout::prepare_contents(uint64_t disk_id,
                                                const std::function<absl::Status()>& create_row_store) {
-  TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(get_state_path()));
   // The previous process may have died before it synced the manifest or the removal of a marker.
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(get_state_path()));
+  if (const auto manifest = read_manifest(); manifest.ok() && *manifest)
+    TIDEMARK_RETURN_IF_ERROR(reserve_next_manifest(**manifest));
   TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
   TIDEMARK_ASSIGN_OR_RETURN(const bool is_lost, storage::has_entry(file_system_, path_, kLostMarkerName));
   if (is_lost) TIDEMARK_RETURN_IF_ERROR(set_contents_aside());
@@ -137,7 +176,10 @@ absl::Status DirectoryLayout::prepare_contents(uint64_t disk_id,
     TIDEMARK_RETURN_IF_ERROR(mark_lost("they hold data, but the directory is marked as initializing"));
     TIDEMARK_RETURN_IF_ERROR(set_contents_aside());
   }
-  return create_contents(disk_id, create_row_store);
+  const auto reserved_id = storage::read_checksummed_file(file_system_, get_entry_path(kInitializingMarkerName));
+  if (!storage::is_missing_or_damaged(reserved_id.status())) TIDEMARK_RETURN_IF_ERROR(reserved_id.status());
+  return create_contents(reserved_id.ok() ? ByteReader(*reserved_id).read_fixed<uint64_t>() : disk_id,
+                         create_row_store);
 }
 
 absl::StatusOr<bool> DirectoryLayout::has_used_contents() const {

@@ -32,11 +32,15 @@ class DirectoryLayout {
   // As read_manifest, but also returns FailedPrecondition if the manifest needs another release.
   [[nodiscard]] absl::StatusOr<std::optional<format::Manifest>> read_supported_manifest() const;
 
+  // The activation of the newest format needs no free space if there was some at the last write or prepare_contents.
   absl::Status write_manifest(const format::Manifest& manifest);
 
   // Whether the manifest has the feature with which release 0.5, before format 3, marks a log that it has given a
   // renewed disk id. read_manifest omits that feature, so no peer learns of it.
   [[nodiscard]] absl::StatusOr<bool> is_log_relabeled() const;
+
+  // Durably sets the id under which prepare_contents will create the log. The directory has no used contents.
+  absl::Status reserve_disk_id(uint64_t disk_id);
 
   // Starts to use an unused directory. prepare_contents completes it.
   absl::Status begin_initialization(const format::Manifest& manifest);
@@ -54,12 +58,14 @@ class DirectoryLayout {
   // Whether the next prepare_contents will create an empty log, journal and row store.
   [[nodiscard]] absl::StatusOr<bool> is_reset_pending() const;
 
-  // Completes a pending reset or initialization, with `disk_id`. `create_row_store` fills get_rows_path().
+  // Completes a pending reset or initialization, with `disk_id` unless one is reserved. `create_row_store` fills
+  // get_rows_path().
   absl::Status prepare_contents(uint64_t disk_id, const std::function<absl::Status()>& create_row_store);
 
  private:
   [[nodiscard]] std::string get_entry_path(const std::string& name) const { return path_ + "/" + name; }
   [[nodiscard]] absl::StatusOr<std::optional<format::Manifest>> read_manifest_file() const;
+  absl::Status reserve_next_manifest(const format::Manifest& manifest);
   absl::Status create_marker(const std::string& name);
   [[nodiscard]] absl::StatusOr<bool> has_used_contents() const;
   absl::Status set_contents_aside();

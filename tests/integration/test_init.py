@@ -1,11 +1,14 @@
 """A cluster is founded once, by `tidemark init`, and never serves as empty without it (P12)."""
 
 import json
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from support.cluster import LocalCluster
+from support.faulty_disk import FaultyDisk
 from support.recovery import check_all_nodes, check_node_refuses_reads, wait_for_reason, write_sample_rows
 from support.releases import NEW_FORMAT
 from support.waiting import wait_until
@@ -96,3 +99,44 @@ def test_added_member_makes_empty_founding_members_join(cluster: LocalCluster) -
     cluster.restart_nodes(0, 1, 2, wait=False)
     assert wait_until(lambda: read_cluster_id(cluster), "node 0 joins", ignored_errors=(RuntimeError,)) == cluster_id
     assert "already belongs to cluster" in read_init_error(cluster)
+
+
+def test_init_founds_nothing_until_every_member_has_its_own_directory(cluster: LocalCluster, tmp_path: Path) -> None:
+    """F48."""
+    configs = [node.config_file.read_text() for node in cluster.nodes]
+    (tmp_path / "file").touch()
+    for node in cluster.nodes:
+        cluster.wipe_disk(node.index)
+    for paths in ([tmp_path / "shared"] * 3, [tmp_path / "own", tmp_path / "file/2", tmp_path / "file/3"]):
+        for node, config, path in zip(cluster.nodes, configs, paths, strict=True):
+            node.config_file.write_text(re.sub(r"(?m)^data_directory = .*$", f'data_directory = "{path}"', config))
+        with suppress(RuntimeError):  # A node may exit at once.
+            cluster.restart_nodes(0, 1, 2, wait=False)
+        assert cluster.run_admin("init", "--timeout", 3, check=False).returncode == 1
+        cluster.kill_nodes(0, 1, 2)
+        assert not (paths[0] / "state").exists()
+
+    for node, config in zip(cluster.nodes, configs, strict=True):
+        node.config_file.write_text(config)
+    cluster.restart_nodes(0, 1, 2, wait=False)
+    wait_for_reason(cluster, 0, "tidemark init")
+    cluster.run_admin("init")
+    check_all_nodes(cluster, write_sample_rows(cluster))
+
+
+def test_cluster_serves_if_founders_crash_before_they_open_their_directories(cluster: LocalCluster) -> None:
+    """F48."""
+    for node in cluster.nodes:
+        cluster.wipe_disk(node.index)
+    disks = [FaultyDisk(cluster, index) for index in (1, 2)]
+    cluster.restart_nodes(0, wait=False)
+    for disk in disks:
+        disk.delay_syncs(60_000, "/manifest.json")
+        disk.restart_node(wait=False)
+    for node in cluster.nodes:
+        wait_for_reason(cluster, node.index, "tidemark init")
+    assert json.loads(cluster.fetch_admin_page("/v1/init", json_body=b"{}"))["cluster_id"]
+    wait_until(lambda: (cluster.nodes[0].data_directory / "state/cluster-record").exists(), "node 0 has the record")
+    cluster.kill_nodes(1, 2)
+    cluster.restart_nodes(1, 2)
+    check_all_nodes(cluster, write_sample_rows(cluster))

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster/founding.h"
+#include "cluster/membership.h"
+#include "lifecycle/directory_layout.h"
 #include "server/startup/waiting_endpoint.h"
 #include "simulation/stamped_directory.h"
 #include "support/cluster_records.h"
@@ -51,6 +53,19 @@ class StartupPlanTest : public testing::Test {
     return server::StartupPlanner(config_, files_, make_calls, /*new_disk_id=*/5).try_planning(input, 0);
   }
 
+  absl::Status check_offline() { return server::StartupPlanner::check_directory_offline(files_, "/data"); }
+
+  void store_record(const ClusterRecord& record) {
+    ASSERT_EQ(storage::replace_file(files_, "/data/state", cluster::kRecordFileName,
+                                    storage::add_checksum(record.SerializeAsString())),
+              absl::OkStatus());
+  }
+
+  void store_manifest(format::FormatVersion format) {
+    ASSERT_EQ(lifecycle::DirectoryLayout(files_, "/data").write_manifest(format::make_manifest(format)),
+              absl::OkStatus());
+  }
+
   void remove_entry(const std::string& name) { ASSERT_EQ(files_.remove_entry("/data/" + name), absl::OkStatus()); }
   std::vector<std::string> list_entries() { return files_.list_directory("/data").value(); }
 
@@ -87,6 +102,24 @@ TEST_F(StartupPlanTest, RestoresManifestOnlyOnceResetIsPermitted) {
 
   EXPECT_EQ(plan_start({}, {.is_reset_confirmed = true}).status(), absl::OkStatus());
   EXPECT_THAT(list_entries(), testing::IsSupersetOf({"manifest.json", "lost", "reset-pending"}));
+}
+
+// F49.
+TEST_F(StartupPlanTest, OfflineCheckRefusesRemovedNode) {
+  EXPECT_EQ(check_offline(), absl::OkStatus());
+  ClusterRecord record = make_founded_record(kOwnFoundingId);
+  record.mutable_members(0)->set_state(cluster::Member::DEPARTED);
+  store_record(record);
+  EXPECT_THAT(check_offline().ToString(), HasSubstr("was removed"));
+  EXPECT_EQ(check_offline(), plan_start({}).status());
+}
+
+// F49.
+TEST_F(StartupPlanTest, OfflineCheckRefusesOldFormatWithoutRecord) {
+  remove_entry("state");
+  EXPECT_EQ(check_offline(), absl::OkStatus());
+  store_manifest(format::kOldestActiveFormat - 1);
+  EXPECT_THAT(check_offline().ToString(), HasSubstr("needs a cluster in format"));
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ constexpr uint64_t kMinSkippedRevisionCount = 50'000;
 
 struct FetchedRecords {
   std::vector<ClusterRecord> records;  // Not validated.
+  std::vector<Address> addresses;      // The sender of each record.
   absl::Status failure;                // Of one of the other calls, preferably Unauthenticated.
 };
 
@@ -31,9 +32,12 @@ FetchedRecords fetch_records(const HttpCaller& make_calls, const std::vector<Add
   for (const Address& address : addresses)
     calls.push_back({.address = address, .path = "/v1/record", .timeout = timeout});
   FetchedRecords fetched;
-  for (const absl::StatusOr<std::string>& body : make_calls(calls)) {
+  const std::vector<absl::StatusOr<std::string>> bodies = make_calls(calls);
+  for (size_t index = 0; index < bodies.size(); ++index) {
+    const absl::StatusOr<std::string>& body = bodies[index];
     if (ClusterRecord record; body.ok() && record.ParseFromString(*body)) {
       fetched.records.push_back(std::move(record));
+      fetched.addresses.push_back(addresses[index]);
     } else if (!absl::IsUnauthenticated(fetched.failure)) {
       fetched.failure = body.ok() ? absl::InternalError("malformed reply") : body.status();
     }
@@ -78,9 +82,9 @@ std::vector<Address> sample_members(const Config& config, const ClusterRecord& r
 }
 
 absl::StatusOr<ClusterRecord> fetch_record(const Config& config, const HttpCaller& make_calls,
-                                           const std::vector<Address>& addresses) {
-  FetchedRecords fetched = fetch_records(make_calls, addresses, HttpCall{}.timeout);
-  std::vector<ClusterRecord>& records = fetched.records;
+                                           const std::vector<Address>& addresses, std::vector<Address>* responders) {
+  const FetchedRecords fetched = fetch_records(make_calls, addresses, HttpCall{}.timeout);
+  std::vector<ClusterRecord> records = fetched.records;
   if (records.empty()) {
     if (absl::IsUnauthenticated(fetched.failure) && !config.seeds.empty()) return fetched.failure;
     const bool is_informative = !config.seeds.empty() || absl::IsUnauthenticated(fetched.failure);
@@ -97,6 +101,9 @@ absl::StatusOr<ClusterRecord> fetch_record(const Config& config, const HttpCalle
   });
   if (2 * count_same_cluster(records, *best) <= records.size()) {
     return absl::UnavailableError("the members belong to different clusters");
+  }
+  for (size_t index = 0; responders != nullptr && index < fetched.records.size(); ++index) {
+    if (is_same_cluster(*best, fetched.records[index])) responders->push_back(fetched.addresses[index]);
   }
   return cluster::decode_record(best->SerializeAsString());
 }

@@ -29,9 +29,11 @@ std::vector<absl::StatusOr<NodeIdentity>> fetch_identities(const Config& config,
 std::vector<Address> sample_members(const Config& config, const cluster::ClusterRecord& record, size_t round_index);
 
 // Returns the newest record of the cluster that most of the nodes at `addresses` belong to, ignoring clusters that
-// contradict the configuration. Returns Unavailable if there is none or a tie, and fails as decode_record does.
+// contradict the configuration. Returns Unavailable if there is none or a tie, and fails as decode_record does. Adds
+// the addresses of that cluster's nodes that have answered to `responders`, unless that is null.
 absl::StatusOr<cluster::ClusterRecord> fetch_record(const Config& config, const HttpCaller& make_calls,
-                                                    const std::vector<Address>& addresses);
+                                                    const std::vector<Address>& addresses,
+                                                    std::vector<Address>* responders = nullptr);
 
 // Returns FailedPrecondition if most members, this node included, belong to another cluster than `record`, or if a
 // later revision of `record` has removed or lost this node. If one follows a recovery that `record` has missed, stores

@@ -1,16 +1,14 @@
 #include "server/startup/startup_plan.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
-
-#include <filesystem>
 
 #include "base/backoff.h"
 #include "base/random_id.h"
 #include "cluster/member_changes.h"
 #include "lifecycle/directory_layout.h"
-#include "lifecycle/directory_lock.h"
 #include "server/admin/json.h"
 #include "server/admin/node_report.h"
 #include "server/startup/directory_owner.h"
@@ -27,31 +25,6 @@ constexpr size_t kRetriesPerBackoffStep = 4;
 // All founding members ask the same few for the record. This limits the requests that each of those gets per second.
 constexpr Duration kRetryDelayPerFounder = std::chrono::milliseconds(4);
 constexpr Duration kRegistrationTimeout = std::chrono::seconds(10);
-
-// Returns `record` if it lists this node. Otherwise asks the seeds to register the node, and returns Unavailable.
-absl::StatusOr<ClusterRecord> register_node(const Config& config, ClusterRecord record) {
-  const bool is_member = cluster::find_member(record, config.node_id) != nullptr;
-  TIDEMARK_RETURN_IF_ERROR(cluster::check_not_removed(record, config.node_id));
-  if (is_member && config.region_name.empty()) return record;
-  const auto region = absl::c_find(record.region_names(), config.region_name);
-  if (region == record.region_names().end()) {
-    return absl::FailedPreconditionError(fmt::format("to join cluster {:?} as node {}, set region to one of: {}",
-                                                     record.cluster_name(), to_underlying(config.node_id),
-                                                     fmt::join(record.region_names(), ", ")));
-  }
-  cluster::Member member = config.advertised_member;
-  member.set_region(region - record.region_names().begin());
-  // Finds a conflicting id or address, which the seed would refuse too.
-  TIDEMARK_RETURN_IF_ERROR(cluster::register_member(record, member));
-  if (is_member) return record;
-  absl::Status status;
-  for (const Address& seed : config.seeds) {
-    const HttpCall call{seed, "/v1/members/register", encode_json(member), kRegistrationTimeout};
-    status = make_http_call(get_credentials(config), call).status();
-    if (status.ok()) return absl::UnavailableError("the node has registered as a spare");
-  }
-  return absl::UnavailableError("no seed has registered the node: " + std::string(status.message()));
-}
 
 // A restored state/ may be older than the founding id.
 ClusterRecord add_stamped_founding_id(ClusterRecord record, const lifecycle::DirectorySurvey& survey) {
@@ -116,18 +89,35 @@ absl::Status wait_if_disk_is_full(const absl::Status& status) {
   return absl::IsResourceExhausted(status) ? absl::UnavailableError(status.message()) : status;
 }
 
-absl::StatusOr<StartupPlan> try_planning_with_lock(const Config& config, StartupPlanner& planner,
-                                                   const StartupInput& input, size_t retry_count) {
-  std::unique_ptr<lifecycle::DirectoryLock> lock;
-  if (std::error_code error; std::filesystem::exists(config.data_directory, error)) {
-    TIDEMARK_ASSIGN_OR_RETURN(lock, lifecycle::DirectoryLock::lock_directory(config.data_directory));
-  }
-  return planner.try_planning(input, retry_count);
-}
-
 }  // namespace
 
 absl::StatusOr<StartupPlan> StartupPlanner::try_planning(const StartupInput& input, size_t retry_count) {
+  TIDEMARK_ASSIGN_OR_RETURN(StartupPlan plan, make_plan(input, retry_count));
+  // Precedes every write: while the node waits, an operator may replace the parts that `plan.record` came from.
+  if (!survey_.inconsistency.empty()) TIDEMARK_RETURN_IF_ERROR(check_reset_permitted(plan.record, input));
+  if (!survey_.manifest_damage.empty()) TIDEMARK_RETURN_IF_ERROR(restore_manifest(plan.record));
+  if (!survey_.inconsistency.empty()) TIDEMARK_RETURN_IF_ERROR(reset_contents(input));
+  return plan;
+}
+
+absl::Status StartupPlanner::check_directory_offline(storage::FileSystem& file_system, const std::string& path) {
+  Config config;
+  config.data_directory = path;
+  config.seeds.emplace_back();  // Unlike a founding member's configuration, seeds cannot contradict the directory.
+  TIDEMARK_ASSIGN_OR_RETURN(const lifecycle::DirectorySurvey survey, lifecycle::survey_directory(file_system, path));
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string stored_id, read_state_file(file_system, config, kNodeIdFileName));
+  if (uint32_t node_id = 0; absl::SimpleAtoi(stored_id, &node_id)) config.node_id = NodeId{node_id};
+  if (survey.owner) config.node_id = survey.owner->node_id;
+  const auto refuse_calls = [](const std::vector<HttpCall>& calls) {
+    return std::vector<absl::StatusOr<std::string>>(calls.size(), absl::UnavailableError("the check is offline"));
+  };
+  StartupPlanner planner(config, file_system, refuse_calls, /*new_disk_id=*/0);
+  const absl::Status status = planner.make_plan({}, /*retry_count=*/0).status();
+  // Without a stored record, the node fetches one.
+  return absl::IsUnavailable(status) ? planner.check_cluster_format({}) : status;
+}
+
+absl::StatusOr<StartupPlan> StartupPlanner::make_plan(const StartupInput& input, size_t retry_count) {
   TIDEMARK_ASSIGN_OR_RETURN(survey_, lifecycle::survey_directory(file_system_, config_.data_directory));
   TIDEMARK_ASSIGN_OR_RETURN(record_, read_stored_record(file_system_, config_, survey_));
   if (record_) {
@@ -154,10 +144,6 @@ absl::StatusOr<StartupPlan> StartupPlanner::try_planning(const StartupInput& inp
   }
   if (survey_.has_data) plan.owner.founding_id = survey_.owner ? survey_.owner->founding_id : 0;
   plan.is_lineage_known = !survey_.has_data || plan.owner.founding_id != 0;
-  // Precedes every write: while the node waits, an operator may replace the parts that `plan.record` came from.
-  if (!survey_.inconsistency.empty()) TIDEMARK_RETURN_IF_ERROR(check_reset_permitted(plan.record, input));
-  if (!survey_.manifest_damage.empty()) TIDEMARK_RETURN_IF_ERROR(restore_manifest(plan.record));
-  if (!survey_.inconsistency.empty()) TIDEMARK_RETURN_IF_ERROR(reset_contents(input));
   return plan;
 }
 
@@ -181,12 +167,13 @@ absl::StatusOr<ClusterRecord> StartupPlanner::find_record(const StartupInput& in
   if (input.founded_record) return *input.founded_record;
   std::vector<Address> addresses =
       config_.seeds.empty() ? sample_members(config_, config_.founding_record, retry_count) : config_.seeds;
-  absl::StatusOr<ClusterRecord> record = fetch_record(config_, make_calls_, addresses);
+  std::vector<Address> responders;
+  absl::StatusOr<ClusterRecord> record = fetch_record(config_, make_calls_, addresses, &responders);
   if (absl::IsUnavailable(record.status()) && input.offered_seed)
-    record = fetch_record(config_, make_calls_, {*input.offered_seed});
+    record = fetch_record(config_, make_calls_, {*input.offered_seed}, &responders);
   if (record.ok()) {
     TIDEMARK_RETURN_IF_ERROR(check_cluster_format(*record));
-    return register_node(config_, *std::move(record));
+    return register_node(*std::move(record), responders[retry_count % responders.size()]);
   }
   if (!absl::IsUnavailable(record.status()) || !config_.seeds.empty()) return record;
   if (!survey_.manifest_damage.empty()) {
@@ -203,6 +190,30 @@ absl::StatusOr<ClusterRecord> StartupPlanner::find_record(const StartupInput& in
   return absl::UnavailableError(
       fmt::format("the data directory is empty, and {}; mount the volume, or run `tidemark init` for a new cluster",
                   std::string(record.status().message())));
+}
+
+// Returns `record` if it lists this node. Otherwise asks `seed` to register the node, and returns Unavailable.
+absl::StatusOr<ClusterRecord> StartupPlanner::register_node(ClusterRecord record, const Address& seed) const {
+  const bool is_member = cluster::find_member(record, config_.node_id) != nullptr;
+  TIDEMARK_RETURN_IF_ERROR(cluster::check_not_removed(record, config_.node_id));
+  if (is_member && config_.region_name.empty()) return record;
+  const auto region = absl::c_find(record.region_names(), config_.region_name);
+  if (region == record.region_names().end()) {
+    return absl::FailedPreconditionError(fmt::format("to join cluster {:?} as node {}, set region to one of: {}",
+                                                     record.cluster_name(), to_underlying(config_.node_id),
+                                                     fmt::join(record.region_names(), ", ")));
+  }
+  cluster::Member member = config_.advertised_member;
+  member.set_region(region - record.region_names().begin());
+  // Finds a conflicting id or address, which the seed would refuse too.
+  TIDEMARK_RETURN_IF_ERROR(cluster::register_member(record, member));
+  if (is_member) return record;
+  // Without a quorum the call lasts for its timeout, and meanwhile `tidemark recover` must find this node.
+  if (publish_identity_) TIDEMARK_RETURN_IF_ERROR(publish_identity_(make_identity("it is registering as a spare")));
+  const HttpCall call{seed, "/v1/members/register", encode_json(member), kRegistrationTimeout};
+  const absl::Status status = make_calls_({call}).front().status();
+  if (status.ok()) return absl::UnavailableError("the node has registered as a spare");
+  return absl::UnavailableError("no seed has registered the node: " + std::string(status.message()));
 }
 
 // The directory and `record` may have missed the finalization, which the other members then report.
@@ -251,10 +262,16 @@ absl::Status StartupPlanner::reset_contents(const StartupInput& input) {
 
 absl::StatusOr<StartupPlan> plan_startup(const Config& config, WaitingEndpoint& endpoint, StopSignal& stop_signal) {
   StartupPlanner planner(config, storage::get_posix_file_system(), make_http_caller(config),
-                         generate_nonzero_id<uint64_t>());
+                         generate_nonzero_id<uint64_t>(),
+                         std::bind_front(&WaitingEndpoint::publish_identity, &endpoint));
   std::string logged_reason;
   for (size_t retry_count = 0;; ++retry_count) {
-    absl::StatusOr<StartupPlan> plan = try_planning_with_lock(config, planner, endpoint.get_input(), retry_count);
+    TIDEMARK_RETURN_IF_ERROR(endpoint.get_reservation().lock_existing_directory());
+    absl::StatusOr<StartupPlan> plan;
+    run_interruptible_step([&] {
+      return (plan = planner.try_planning(endpoint.get_input(), retry_count)).status();
+    }).IgnoreError();
+    if (plan.ok()) endpoint.get_reservation().end_reservation();
     if (plan.ok() && retry_count > 0) {
       TIDEMARK_RETURN_IF_ERROR(endpoint.publish_identity(planner.make_identity("it is opening its data directory")));
     }

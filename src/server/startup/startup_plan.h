@@ -24,9 +24,20 @@ struct StartupPlan {
 // The decisions of plan_startup. The caller holds the directory's lock.
 class StartupPlanner {
  public:
-  // The references must outlive the object.
-  StartupPlanner(const Config& config, storage::FileSystem& file_system, HttpCaller make_calls, uint64_t new_disk_id)
-      : config_(config), file_system_(file_system), make_calls_(std::move(make_calls)), new_disk_id_(new_disk_id) {}
+  using IdentityPublisher = std::function<absl::Status(NodeIdentity)>;
+
+  // The references must outlive the object. `publish_identity`, if set, precedes each request for a registration.
+  StartupPlanner(const Config& config, storage::FileSystem& file_system, HttpCaller make_calls, uint64_t new_disk_id,
+                 IdentityPublisher publish_identity = {})
+      : config_(config),
+        file_system_(file_system),
+        make_calls_(std::move(make_calls)),
+        new_disk_id_(new_disk_id),
+        publish_identity_(std::move(publish_identity)) {}
+
+  // Returns the error with which the node that owns the directory at `path` would exit if no other member ran.
+  // Changes nothing, and needs no lock.
+  static absl::Status check_directory_offline(storage::FileSystem& file_system, const std::string& path);
 
   // Reads the directory anew, since its volume may have been mounted meanwhile. Unavailable means that the node waits.
   absl::StatusOr<StartupPlan> try_planning(const StartupInput& input, size_t retry_count);
@@ -34,6 +45,10 @@ class StartupPlanner {
   [[nodiscard]] NodeIdentity make_identity(std::string waiting_reason) const;
 
  private:
+  // As try_planning, but changes nothing in the directory.
+  absl::StatusOr<StartupPlan> make_plan(const StartupInput& input, size_t retry_count);
+  [[nodiscard]] absl::StatusOr<cluster::ClusterRecord> register_node(cluster::ClusterRecord record,
+                                                                     const Address& seed) const;
   [[nodiscard]] absl::StatusOr<cluster::ClusterRecord> find_record(const StartupInput& input, size_t retry_count) const;
   absl::Status check_cluster_format(const cluster::ClusterRecord& record) const;
   absl::Status check_membership(const cluster::ClusterRecord& record) const;
@@ -44,8 +59,9 @@ class StartupPlanner {
   const Config& config_;
   storage::FileSystem& file_system_;
   const HttpCaller make_calls_;
-  // Only in memory until the node has a record, so that no copy of a directory from before `init` is a founding disk.
+  // Only in memory, so that no copy of a directory from before `init` is a founding disk. See DiskReservation.
   const uint64_t new_disk_id_;
+  const IdentityPublisher publish_identity_;
   lifecycle::DirectorySurvey survey_;
   std::optional<cluster::ClusterRecord> record_;
 };

@@ -76,6 +76,7 @@ HttpResponse WaitingEndpoint::handle_request(const HttpRequest& request) {
   if (route == "GET /v1/node" && has_record) return make_json_response(make_node_report(identity));
   if (route == "POST /v1/seed") return make_json_response(accept_seed(request.body));
   if (route == "POST /v1/node/reset") return make_json_response(confirm_reset());
+  if (route == "POST /v1/init/reserve-disk") return make_json_response(reserve_disk());
   if (route == "POST /v1/init") {
     return make_json_response(
         init_cluster(config_, [this](const auto& record) { return adopt_founded_record(record); }));
@@ -96,6 +97,14 @@ absl::StatusOr<SeedOffer> WaitingEndpoint::accept_seed(const std::string& body) 
   const MutexLock lock(mutex_);
   TIDEMARK_ASSIGN_OR_RETURN(input_.offered_seed, cluster::parse_address(offer.admin_address()));
   return offer;
+}
+
+absl::StatusOr<NodeIdentity> WaitingEndpoint::reserve_disk() {
+  NodeIdentity identity = get_identity();
+  TIDEMARK_RETURN_IF_ERROR(check_node_is_unused(identity));
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id, reservation_.reserve_disk_id());
+  identity.set_disk_id(disk_id);
+  return identity;
 }
 
 NodeIdentity WaitingEndpoint::confirm_reset() {

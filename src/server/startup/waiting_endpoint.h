@@ -8,6 +8,7 @@
 #include "base/worker_pool.h"
 #include "server/admin/http_server.h"
 #include "server/node_security.h"
+#include "server/startup/disk_reservation.h"
 #include "server/startup/startup.pb.h"
 
 namespace tidemark::server {
@@ -30,6 +31,7 @@ class WaitingEndpoint {
   absl::Status publish_identity(NodeIdentity identity);
 
   [[nodiscard]] StartupInput get_input() const;
+  DiskReservation& get_reservation() { return reservation_; }
   [[nodiscard]] bool is_listening() const { return http_server_ != nullptr; }
 
   // Returns the running server, or null if the node has not waited. Replace its handler before destroying this object,
@@ -42,9 +44,11 @@ class WaitingEndpoint {
   absl::Status adopt_founded_record(const cluster::ClusterRecord& record);
   absl::StatusOr<SeedOffer> accept_seed(const std::string& body);
   NodeIdentity confirm_reset();
+  absl::StatusOr<NodeIdentity> reserve_disk();
 
   const Config& config_;
   const NodeSecurity& security_;
+  DiskReservation reservation_{config_.data_directory};
   mutable Mutex mutex_;
   NodeIdentity identity_ ABSL_GUARDED_BY(mutex_);
   StartupInput input_ ABSL_GUARDED_BY(mutex_);

@@ -27,6 +27,7 @@ def test_roll_refuses_previous_release_after_interrupted_finalization(new_cluste
         assert cluster.run_admin("upgrade", "finalize", check=False).returncode == 1
         return not inspect_directory(cluster.nodes[0].data_directory, binary=target_binary)["can_open"]
 
+    (cluster.nodes[2].data_directory / "manifest.json.tmp").unlink()  # The space that the node has reserved.
     disk.exhaust_quota("manifest.json")
     wait_until(begin_finalization, "the manifest of node 0 requires this release")
     disk.raise_quota()
