@@ -34,6 +34,21 @@ std::string make_superseding_record(cluster::ClusterRecord record, const ShardPl
   return record.SerializeAsString();
 }
 
+// Adds the reply `body` of `node_id` to `catalogs`, and fetches the shards that it leaves out.
+absl::Status add_catalog_pages(const ClusterSurvey& survey, uint32_t node_id, std::string body,
+                               server::CopyCatalogs& catalogs) {
+  while (true) {
+    TIDEMARK_ASSIGN_OR_RETURN(auto page, server::decode_json<server::CopyCatalogs>(body));
+    server::CopyCatalogRequest request;
+    request.mutable_shard_ids()->Swap(page.mutable_remaining_shard_ids());
+    catalogs.MergeFrom(page);
+    if (request.shard_ids().empty()) return absl::OkStatus();
+    TIDEMARK_ASSIGN_OR_RETURN(
+        auto replies, survey.post_to_members({node_id}, "/v1/node/copy-catalogs", server::encode_json(request)));
+    body = std::move(replies.front());
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::map<uint32_t, server::CopyCatalogs>> fetch_catalogs(const ClusterSurvey& survey) {
@@ -48,8 +63,7 @@ absl::StatusOr<std::map<uint32_t, server::CopyCatalogs>> fetch_catalogs(const Cl
     TIDEMARK_ASSIGN_OR_RETURN(const auto replies,
                               survey.post_to_members(node_ids, "/v1/node/copy-catalogs", server::encode_json(request)));
     for (size_t index = 0; index < node_ids.size(); ++index) {
-      TIDEMARK_ASSIGN_OR_RETURN(const auto reply, server::decode_json<server::CopyCatalogs>(replies[index]));
-      catalogs[node_ids[index]].MergeFrom(reply);
+      TIDEMARK_RETURN_IF_ERROR(add_catalog_pages(survey, node_ids[index], replies[index], catalogs[node_ids[index]]));
     }
   }
   return catalogs;

@@ -12,6 +12,7 @@ namespace tidemark::cli {
 namespace {
 
 using Catalogs = std::map<uint32_t, server::CopyCatalogs>;
+using OrphanedStores = std::map<StoreName, std::set<uint32_t>>;  // With the ids of the shards that hold their rows.
 
 // Includes the tables that are being dropped, and those that a frozen copy describes.
 std::set<uint64_t> list_described_tables(const Catalogs& catalogs) {
@@ -29,22 +30,38 @@ std::set<uint64_t> list_described_tables(const Catalogs& catalogs) {
 }
 
 // The descriptors are read after the stores, so that a table that is created meanwhile has one.
-absl::StatusOr<std::set<std::pair<uint32_t, StoreName>>> list_orphaned_stores(const ClusterSurvey& survey) {
+absl::StatusOr<OrphanedStores> list_orphaned_stores(const ClusterSurvey& survey) {
   TIDEMARK_ASSIGN_OR_RETURN(const Catalogs catalogs, fetch_catalogs(survey));
   TIDEMARK_ASSIGN_OR_RETURN(const Catalogs later_catalogs, fetch_catalogs(survey));
   const std::set<uint64_t> table_ids = list_described_tables(later_catalogs);
-  std::set<std::pair<uint32_t, StoreName>> stores;  // With their shard ids.
+  OrphanedStores stores;
   for (const auto& [node_id, copies] : catalogs) {
     for (const server::CopyCatalog& copy : copies.catalogs()) {
       std::set<StoreName> fenced_stores;
       for (const backup::Store& store : copy.fenced_stores()) fenced_stores.insert(get_store_name(store));
       for (const backup::Store& store : copy.stores()) {
         if (!table_ids.contains(store.table_id()) && !fenced_stores.contains(get_store_name(store)))
-          stores.emplace(copy.shard_id(), get_store_name(store));
+          stores[get_store_name(store)].insert(copy.shard_id());
       }
     }
   }
   return stores;
+}
+
+// One request per store bounds its size, and the fences that the replicas apply at once.
+absl::Status fence_stores(const ClusterSurvey& survey, const OrphanedStores& stores) {
+  for (const auto& [store_name, shard_ids] : stores) {
+    server::StoreFences request;
+    for (const uint32_t shard_id : shard_ids) {
+      server::StoreFences::Fence& fence = *request.add_fences();
+      fence.set_shard_id(shard_id);
+      *fence.mutable_store() = backup::make_store(store_name);
+    }
+    TIDEMARK_RETURN_IF_ERROR(
+        survey.post_to_members({survey.list_running_nodes().front()}, "/v1/fence-stores", server::encode_json(request))
+            .status());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -61,24 +78,14 @@ absl::StatusOr<std::vector<Problem>> find_orphaned_stores(const ClusterSurvey& s
   TIDEMARK_ASSIGN_OR_RETURN(const auto stores, list_orphaned_stores(survey));
   if (stores.empty()) return std::vector<Problem>();
   std::set<std::string> store_names;
-  server::StoreFences request;
-  for (const auto& [shard_id, store_name] : stores) {
-    store_names.insert(format_store_name(store_name));
-    server::StoreFences::Fence& fence = *request.add_fences();
-    fence.set_shard_id(shard_id);
-    *fence.mutable_store() = backup::make_store(store_name);
-  }
+  for (const auto& [store_name, shard_ids] : stores) store_names.insert(format_store_name(store_name));
   return std::vector<Problem>{
       {.kind = "orphaned_stores",
        .summary = fmt::format("The stores {} have no table, and LOSE ALL THEIR ROWS. To keep those, first export their "
                               "nodes with --schemas-from an export or backup that has the tables.",
                               fmt::join(store_names, ", ")),
        .details = {{"stores", store_names}},
-       .apply_remedy = [&survey, request] {
-         return survey
-             .post_to_members({survey.list_running_nodes().front()}, "/v1/fence-stores", server::encode_json(request))
-             .status();
-       }}};
+       .apply_remedy = [&survey, stores] { return fence_stores(survey, stores); }}};
 }
 
 }  // namespace tidemark::cli

@@ -21,6 +21,8 @@ using cluster::ClusterRecord;
 constexpr uint64_t kForcedRevisionStep = 100'000;
 // Well below the command's request timeout.
 constexpr Duration kTaskSliceDuration = std::chrono::seconds(5);
+// In the binary encoding. Every copy lists every table that has rows or a revision floor in it.
+constexpr size_t kTargetCatalogReplyBytes = size_t{4} << 20;
 
 CopyAccess get_copy_access(const NodeHandles& node, size_t loop_index) {
   const LoopHandles& handles = node.loops[loop_index];
@@ -37,7 +39,13 @@ absl::StatusOr<size_t> find_loop_index(const NodeHandles& node, uint32_t shard_i
 absl::StatusOr<CopyCatalogs> report_copy_catalogs(const NodeHandles& node, const CopyCatalogRequest& request) {
   CopyCatalogs catalogs;
   std::set<std::tuple<uint64_t, uint64_t, std::string>> definition_keys;
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + kTaskSliceDuration;
   for (const uint32_t shard_number : request.shard_ids()) {
+    const bool is_full = catalogs.ByteSizeLong() >= kTargetCatalogReplyBytes;
+    if (is_full || (!catalogs.catalogs().empty() && std::chrono::steady_clock::now() >= deadline)) {
+      catalogs.add_remaining_shard_ids(shard_number);
+      continue;
+    }
     TIDEMARK_ASSIGN_OR_RETURN(const size_t loop_index, find_loop_index(node, shard_number));
     const CopyAccess access = get_copy_access(node, loop_index);
     const auto shard_id = static_cast<ShardId>(shard_number);

@@ -8,9 +8,19 @@ from support.exports import export_node, restore_export
 from support.forked_histories import CREATE_ORDERS, INSERT_ORDER, check_verify_passes, run_sequentially
 from support.item_table import run_statement
 from support.promises import check_promise
-from support.recovery_accidents import FAILED_INDEXES, INTACT_INDEXES, find_name, recover_cluster, select_partition_keys
+from support.recovery_accidents import (
+    FAILED_INDEXES,
+    INTACT_INDEXES,
+    find_name,
+    recover_cluster,
+    run_concurrently,
+    select_partition_keys,
+)
 from support.release_clusters import wait_until_all_replicas_vote
+from support.shard_requests import SHARD_KEYS
 from support.stamped_statements import CREATE_KEYSPACE
+
+ORPHANED_TABLE_COUNT = 70
 
 
 def test_verify_passes_after_a_descriptor_is_lost(new_cluster: LocalCluster, tmp_path: Path) -> None:
@@ -41,3 +51,23 @@ def test_verify_passes_after_a_descriptor_is_lost(new_cluster: LocalCluster, tmp
     for name in (kept_keyspace, restore_export(cluster, tmp_path / "export", keyspace)):
         rows = run_statement(cluster, 0, f"SELECT id FROM {name}.orders")
         check_promise(sorted(rows), [(key,) for key in keys], f"the rows of {name}")
+
+
+def test_many_orphaned_stores_are_dropped(new_cluster: LocalCluster) -> None:
+    """F46. Their fences exceed the limit of one request."""
+    cluster = new_cluster
+    cluster.start(node_count=6, loop_count=1, memory_mib=256)
+    keyspace = find_name(cluster, "lost", FAILED_INDEXES)
+    tables = [f"{keyspace}.table_{number}" for number in range(ORPHANED_TABLE_COUNT)]
+    creations = [f"CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY)" for table in tables]
+    run_sequentially(cluster, 4, [CREATE_KEYSPACE % keyspace, *creations])
+    run_concurrently(cluster, 4, [f"INSERT INTO {table} (id) VALUES ({key})" for table in tables for key in SHARD_KEYS])
+    for index in FAILED_INDEXES:
+        cluster.wipe_disk(index)
+    cluster.restart_nodes(*FAILED_INDEXES, wait=False)
+    recover_cluster(cluster, "--accept-empty-shards", index=3)
+    wait_until_all_replicas_vote(cluster)
+
+    recover_cluster(cluster, "--drop-orphaned-stores")
+
+    check_verify_passes(cluster)
