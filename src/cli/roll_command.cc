@@ -143,7 +143,7 @@ class Roll {
         return absl::UnavailableError(fmt::format("node {} runs, but did not answer the status request of node {}",
                                                   report->node_id(), status_.reporting_node_id()));
       }
-      // Only a refusal proves that no process runs. The silent nodes may be the majority beyond a partition.
+      // Only a refusal suggests that no process runs. The silent nodes may be the majority beyond a partition.
       const bool is_refused = absl::EndsWith(body.status().message(), std::system_category().message(ECONNREFUSED));
       if (!is_refused && status_.unavailable_shard_count() > 0) {
         return absl::UnavailableError(fmt::format("{} shards have no quorum without a node that may still run: {}",
@@ -171,11 +171,39 @@ class Roll {
     return absl::OkStatus();
   }
 
-  absl::Status restart_batch(const std::vector<NodeStatus>& batch) {
-    std::vector<uint32_t>& node_ids = batches_.emplace_back(batch.size());
-    std::ranges::transform(batch, node_ids.begin(), &NodeStatus::node_id);
+  absl::Status restart_nodes(const std::vector<NodeStatus>& nodes) {
+    std::vector<uint32_t>& node_ids = batches_.emplace_back(nodes.size());
+    std::ranges::transform(nodes, node_ids.begin(), &NodeStatus::node_id);
     fmt::print(stderr, "Restarting nodes: {}\n", fmt::join(node_ids, ", "));
-    TIDEMARK_RETURN_IF_ERROR(restart_with_command(options_.command, batch, options_.release, timeout_));
+    return restart_with_command(options_.command, nodes, options_.release, timeout_);
+  }
+
+  // A firewall refuses connections too, and the nodes behind it may be the majority. So one down node of a region must
+  // have no CQL listener either, and must answer after its restart, before any other follows.
+  absl::Status test_down_node(const NodeStatus& node) {
+    if (accepts_clients(node)) {
+      return absl::FailedPreconditionError(
+          fmt::format("node {} accepts clients at {}, but its admin address {} refuses connections", node.node_id(),
+                      node.cql_address(), node.admin_address()));
+    }
+    TIDEMARK_RETURN_IF_ERROR(restart_nodes({node}));
+    return retry_with_progress(timeout_, [&] {
+      return client_.fetch_from_nodes({node.admin_address()}, "/health", kProbeTimeout).front().status();
+    });
+  }
+
+  absl::Status restart_batch(const std::vector<NodeStatus>& batch) {
+    std::set<std::string> tested_regions;
+    std::vector<NodeStatus> other_nodes;
+    for (const NodeStatus& node : batch) {
+      if (status_.unavailable_shard_count() > 0 && node.state() == server::kDownState &&
+          tested_regions.insert(node.region()).second) {
+        TIDEMARK_RETURN_IF_ERROR(test_down_node(node));
+      } else {
+        other_nodes.push_back(node);
+      }
+    }
+    if (!other_nodes.empty()) TIDEMARK_RETURN_IF_ERROR(restart_nodes(other_nodes));
     TIDEMARK_RETURN_IF_ERROR(retry_with_progress(timeout_, [&] { return check_restarted_nodes(); }));
     TIDEMARK_RETURN_IF_ERROR(monitor_.check_traffic(status_, batch));
     fmt::print(stderr, "{} of {} nodes run release {}.\n",

@@ -32,8 +32,13 @@ class AdminRelay:
 
     def close(self) -> None:
         for listener in self._listeners:
-            listener.shutdown(socket.SHUT_RDWR)
+            with suppress(OSError):
+                listener.shutdown(socket.SHUT_RDWR)
             listener.close()
+
+    def refuse_connections(self, index: int) -> None:
+        """As a firewall that rejects the admin port of node `index`."""
+        self._listeners[index].shutdown(socket.SHUT_RDWR)
 
     def _accept_connections(self, index: int) -> None:
         with suppress(OSError):

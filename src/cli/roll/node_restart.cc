@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,12 +13,15 @@
 #include "base/status_macros.h"
 #include "cli/local/wait_until.h"
 #include "cluster/address.h"
+#include "net/socket.h"
+#include "server/cluster_view.h"
 
 namespace tidemark::cli {
 namespace {
 
 // Some drivers retry a draining node's refusal only once, so two nodes should not begin to drain together.
 constexpr Duration kCommandInterval = std::chrono::milliseconds(250);
+constexpr int kConnectTimeoutMillis = 2000;
 
 absl::StatusOr<pid_t> spawn_command(const std::string& command, const server::NodeStatus& node,
                                     const std::string& release) {
@@ -78,6 +82,15 @@ absl::Status restart_with_command(const std::string& command, const std::vector<
   return absl::DeadlineExceededError(fmt::format("the command for node {} (pid {}) is still running after {} s",
                                                  pids.begin()->first, pids.begin()->second,
                                                  timeout / std::chrono::seconds(1)));
+}
+
+bool accepts_clients(const server::NodeStatus& node) {
+  const absl::StatusOr<cluster::Address> address = cluster::parse_address(node.cql_address());
+  if (!address.ok()) return false;
+  const auto socket = net::open_connecting_socket(/*source=*/{}, server::make_socket_address(*address));
+  if (!socket.ok()) return false;
+  pollfd request{.fd = socket->get_value(), .events = POLLOUT};
+  return ::poll(&request, 1, kConnectTimeoutMillis) == 1 && request.revents == POLLOUT;
 }
 
 }  // namespace tidemark::cli

@@ -16,4 +16,7 @@ namespace tidemark::cli {
 absl::Status restart_with_command(const std::string& command, const std::vector<server::NodeStatus>& nodes,
                                   const std::string& release, Duration timeout);
 
+// Whether a TCP connection to the node's CQL address succeeds within 2 s.
+bool accepts_clients(const server::NodeStatus& node);
+
 }  // namespace tidemark::cli

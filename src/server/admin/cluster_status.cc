@@ -20,6 +20,8 @@ namespace {
 
 constexpr int kQuorumSize = 2;
 constexpr size_t kBusiestTenantCount = 8;
+// Any pair that cannot commit in time has such a link, or a disk that the diagnosis names.
+constexpr double kSlowRoundTripMillis = 400;
 
 void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& node) {
   node.set_state(is_node_isolated ? kIsolatedState : report.unready_reason().empty() ? kServingState : kUnreadyState);
@@ -33,7 +35,6 @@ void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& no
     node.set_wall_clock_offset_seconds(report.wall_clock_offset_seconds());
   }
   if (report.has_traffic()) *node.mutable_traffic() = summarize_traffic(report.traffic());
-  if (const std::optional<double> millis = compute_sync_millis(report.traffic())) node.set_sync_millis(*millis);
   node.set_is_refusing_connections(report.traffic().connection_refusal_count() > 0);
   if (report.has_certificate_expiry_time()) node.set_certificate_expiry_time(report.certificate_expiry_time());
   node.set_damaged_range_count(report.damaged_range_count());
@@ -74,6 +75,7 @@ void add_nodes(const cluster::ClusterRecord& record, const std::vector<absl::Sta
       continue;
     }
     copy_report(*report, index.is_isolated(member.node_id()), node);
+    if (const std::optional<double> millis = index.compute_sync_millis(member.node_id())) node.set_sync_millis(*millis);
     node.set_has_unmerged_copies(has_unmerged_copies(member, *report));
     add_traffic(report->traffic(), traffic);
     status.set_move_received_bytes(status.move_received_bytes() + report->move_received_bytes());
@@ -88,18 +90,22 @@ void add_nodes(const cluster::ClusterRecord& record, const std::vector<absl::Sta
 
 using NodesById = std::map<uint32_t, NodeStatus*>;
 
-// A replica whose log refuses writes votes, but completes no write quorum.
+// A replica whose log refuses writes votes, but completes no write quorum. A slow pair may complete some writes, so it
+// counts as a quorum, but not as redundancy.
 int count_tolerated_failures(const ShardStatus& shard, const ReportIndex& index, const NodesById& nodes) {
   size_t pair_count = 0;
+  size_t timely_pair_count = 0;
   for (const uint32_t first_id : shard.voting_node_ids()) {
     for (const uint32_t second_id : shard.voting_node_ids()) {
       const bool are_writable = !nodes.at(first_id)->is_log_overloaded() && !nodes.at(second_id)->is_log_overloaded();
-      pair_count += first_id < second_id && are_writable && index.are_connected(first_id, second_id) ? 1 : 0;
+      if (first_id >= second_id || !are_writable || !index.are_connected(first_id, second_id)) continue;
+      ++pair_count;
+      timely_pair_count += index.can_commit_in_time(first_id, second_id) ? 1 : 0;
     }
   }
   if (pair_count == 0) return std::min(-1, shard.voting_node_ids_size() - kQuorumSize);
   const auto is_damaged = [&nodes](uint32_t node_id) { return nodes.at(node_id)->damaged_range_count() > 0; };
-  return pair_count == kReplicaCount && absl::c_none_of(shard.voting_node_ids(), is_damaged) ? 1 : 0;
+  return timely_pair_count == kReplicaCount && absl::c_none_of(shard.voting_node_ids(), is_damaged) ? 1 : 0;
 }
 
 ShardStatus describe_shard(uint32_t shard_index, const ReportIndex& index, const NodesById& nodes) {
@@ -136,7 +142,7 @@ void add_shards(const ReportIndex& index, ClusterStatus& status) {
   status.set_unavailable_shard_count(kShardCount - counts_by_tolerance[1] - counts_by_tolerance[0]);
 }
 
-void add_down_links(const ReportIndex& index, ClusterStatus& status) {
+void add_faulty_links(const ReportIndex& index, ClusterStatus& status) {
   std::set<std::pair<uint32_t, uint32_t>> links;
   for (const ShardStatus& shard : status.shards()) {
     for (const uint32_t lower_id : shard.node_ids()) {
@@ -153,6 +159,13 @@ void add_down_links(const ReportIndex& index, ClusterStatus& status) {
     }
   }
   for (const auto& [lower_id, higher_id] : links) {
+    if (const double millis = index.get_round_trip_millis(lower_id, higher_id);
+        millis >= kSlowRoundTripMillis && index.are_connected(lower_id, higher_id)) {
+      SlowLink& link = *status.add_slow_links();
+      link.set_lower_node_id(lower_id);
+      link.set_higher_node_id(higher_id);
+      link.set_round_trip_millis(millis);
+    }
     const bool are_running = index.find_report(lower_id) != nullptr && index.find_report(higher_id) != nullptr;
     if (!are_running || index.are_connected(lower_id, higher_id)) continue;
     DownLink& link = *status.add_down_links();
@@ -229,7 +242,7 @@ ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId rep
   const ReportIndex index(record, reports);
   add_nodes(record, reports, index, status);
   add_shards(index, status);
-  add_down_links(index, status);
+  add_faulty_links(index, status);
   status.set_tolerated_failure_count(
       std::min(status.tolerated_failure_count(), count_tolerated_clock_failures(record, index, status)));
 

@@ -1,12 +1,14 @@
 #include "server/admin/member_requests.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 
 #include "base/status_macros.h"
 #include "cluster/member_changes.h"
 #include "cluster/time_server_set.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
+#include "server/status/report_index.h"
 
 namespace tidemark::server {
 namespace {
@@ -60,6 +62,11 @@ absl::Status apply_request(const ChangeMembersRequest& request, ClusterRecord& r
   std::set<uint32_t> regions;
   for (const Member& member : record.members()) {
     const NodeId node_id{member.node_id()};
+    // With swapped arguments, the command would remove the spare for good.
+    if (request.is_replacement() && member.state() == Member::SPARE && absl::c_linear_search(removed_ids, node_id)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "node {} is a spare and has no replicas to hand over; name the spare after --with", member.node_id()));
+    }
     if (request.adds_all_spares() && member.state() == Member::SPARE) added_ids.push_back(node_id);
     if (absl::c_linear_search(added_ids, node_id) || absl::c_linear_search(removed_ids, node_id)) {
       regions.insert(member.region());
@@ -104,11 +111,23 @@ absl::StatusOr<RebalanceStatus> handle_member_change(const NodeHandles& node, co
 }
 
 absl::StatusOr<RebalanceStatus> handle_region_rename(const NodeHandles& node, const RenameRegionRequest& request) {
-  return commit_change(
-      node, [request, down_ids = collect_rebalance_status(node).down_node_ids()](ClusterRecord& record) {
-        const auto is_live = [&](NodeId node_id) { return !absl::c_linear_search(down_ids, to_underlying(node_id)); };
-        return cluster::rename_region(record, request.old_name(), request.new_name(), is_live);
-      });
+  const ClusterRecord known_record = copy_record(node);
+  std::vector<absl::StatusOr<NodeReport>> reports = collect_member_reports(node, known_record);
+  // The region's own links do not count: it serves nothing if no other region hears it.
+  for (int index = 0; index < known_record.members_size(); ++index) {
+    if (known_record.region_names(static_cast<int>(known_record.members(index).region())) == request.old_name())
+      reports[index] = absl::UnavailableError("the node is in the renamed region");
+  }
+  const ReportIndex report_index(known_record, reports);
+  const RebalanceStatus own_view = collect_rebalance_status(node);
+  std::set<NodeId> down_ids;
+  for (const uint32_t node_id : own_view.down_node_ids()) {
+    if (!report_index.is_reached_by_peer(node_id)) down_ids.insert(NodeId{node_id});
+  }
+  return commit_change(node, [request, down_ids](ClusterRecord& record) {
+    const auto is_live = [&](NodeId node_id) { return !down_ids.contains(node_id); };
+    return cluster::rename_region(record, request.old_name(), request.new_name(), is_live);
+  });
 }
 
 }  // namespace tidemark::server

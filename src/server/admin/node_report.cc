@@ -135,8 +135,8 @@ HttpCall make_member_call(const cluster::Member& member, std::string path) {
   return {.address = cluster::parse_address(member.admin_address()).value(), .path = std::move(path)};
 }
 
-ClusterStatus collect_cluster_status(const NodeHandles& node) {
-  const cluster::ClusterRecord record = copy_record(node);
+std::vector<absl::StatusOr<NodeReport>> collect_member_reports(const NodeHandles& node,
+                                                               const cluster::ClusterRecord& record) {
   std::vector<HttpCall> calls;
   for (const cluster::Member& member : record.members()) calls.push_back(make_member_call(member, "/v1/node"));
   std::vector<absl::StatusOr<NodeReport>> reports;
@@ -147,7 +147,13 @@ ClusterStatus collect_cluster_status(const NodeHandles& node) {
       report = absl::FailedPreconditionError(fmt::format("another node answers at {}", member.admin_address()));
     }
   }
-  return summarize_cluster(record, node.config.node_id, reports, node.monitor->count_finished_moves(record));
+  return reports;
+}
+
+ClusterStatus collect_cluster_status(const NodeHandles& node) {
+  const cluster::ClusterRecord record = copy_record(node);
+  return summarize_cluster(record, node.config.node_id, collect_member_reports(node, record),
+                           node.monitor->count_finished_moves(record));
 }
 
 TrafficHistory collect_traffic_history(const NodeHandles& node, const ClusterStatus& status) {

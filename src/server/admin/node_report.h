@@ -29,4 +29,8 @@ ClusterStatus collect_cluster_status(const NodeHandles& node);
 // Sums the histories of the members that report their traffic in `status`.
 TrafficHistory collect_traffic_history(const NodeHandles& node, const ClusterStatus& status);
 
+// Asks every member of `record`. The results are in the order of record.members().
+std::vector<absl::StatusOr<NodeReport>> collect_member_reports(const NodeHandles& node,
+                                                               const cluster::ClusterRecord& record);
+
 }  // namespace tidemark::server

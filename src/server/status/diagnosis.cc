@@ -69,6 +69,12 @@ void add_link_problems(ClusterStatus& status) {
     status.add_problems(
         fmt::format("Links down between {} and {}: nodes {}", regions.first, regions.second, format_list(links)));
   }
+  std::vector<std::string> slow_links;
+  for (const SlowLink& link : status.slow_links()) {
+    slow_links.push_back(
+        fmt::format("{}-{} ({:.0f} ms)", link.lower_node_id(), link.higher_node_id(), link.round_trip_millis()));
+  }
+  if (!slow_links.empty()) status.add_problems("Slow links: nodes " + format_list(std::move(slow_links)));
 }
 
 void add_slow_nodes(ClusterStatus& status, std::string_view title, double (Traffic::*get_p99_millis)() const) {

@@ -5,9 +5,11 @@
 #include <map>
 
 #include "cluster/move_planner.h"
+#include "lifecycle/directory_layout.h"
 #include "net/listener.h"
 #include "server/client_connections.h"
 #include "server/status/applied_history.h"
+#include "server/status/sync_probe.h"
 #include "server/status/traffic.h"
 #include "server/status/traffic_timeline.h"
 #include "storage/log/threaded_log.h"
@@ -183,6 +185,9 @@ class NodeMonitor::LoopSampler {
 
 NodeMonitor::NodeMonitor(const NodeHandles& node)
     : timeline_(std::make_shared<TrafficTimeline>()), move_baseline_(std::make_shared<MoveBaseline>()) {
+  storage::FileSystem& file_system = storage::get_posix_file_system();
+  sync_probe_ = std::make_shared<SyncProbe>(
+      file_system, lifecycle::DirectoryLayout(file_system, node.config.data_directory).get_log_path());
   const auto start_sampling = [](net::EventLoop& loop, Task task) {
     loop.post_task([&loop, task = std::move(task)]() mutable {
       task();
@@ -204,6 +209,7 @@ NodeMonitor::NodeMonitor(const NodeHandles& node)
 
 void NodeMonitor::describe_node(const cluster::ClusterRecord& record, NodeReport& report) const {
   *report.mutable_traffic() = timeline_->get_latest_window(std::chrono::steady_clock::now());
+  report.set_probe_sync_millis(count_units<std::chrono::milliseconds>(sync_probe_->sample_latency()));
   const cluster::Member* member = cluster::find_member(record, NodeId{report.node_id()});
   if (member == nullptr) return;
   std::map<NodeId, LinkReport> links;

@@ -8,6 +8,7 @@
 
 namespace tidemark::server {
 
+class SyncProbe;
 class TrafficTimeline;
 
 // Samples each event loop once a second, on that loop, for the parts of the status that depend on the past: traffic,
@@ -17,7 +18,7 @@ class NodeMonitor {
   // What `node` refers to must outlive the loops' last tasks. The monitor need not.
   explicit NodeMonitor(const NodeHandles& node);
 
-  // Adds the replicas, links and traffic. `report` has its node_id.
+  // Adds the replicas, links, traffic and disk latency. `report` has its node_id.
   void describe_node(const cluster::ClusterRecord& record, NodeReport& report) const;
 
   [[nodiscard]] TrafficHistory get_traffic_history() const;
@@ -31,6 +32,7 @@ class NodeMonitor {
 
   std::shared_ptr<TrafficTimeline> timeline_;
   std::shared_ptr<MoveBaseline> move_baseline_;
+  std::shared_ptr<SyncProbe> sync_probe_;
   std::vector<std::shared_ptr<LoopSampler>> samplers_;
 };
 

@@ -4,7 +4,17 @@
 
 #include <optional>
 
+#include "replication/environment.h"
+#include "server/status/traffic.h"
+
 namespace tidemark::server {
+namespace {
+
+// A conditional write needs two synced round trips within the timeout.
+constexpr double kMaxCommitMillis =
+    std::chrono::duration<double, std::milli>(replication::Options{}.request_timeout).count() / 2;
+
+}  // namespace
 
 ReportIndex::ReportIndex(const cluster::ClusterRecord& record, const std::vector<absl::StatusOr<NodeReport>>& reports) {
   for (const cluster::ShardPlacement& placement : record.shards()) {
@@ -30,6 +40,9 @@ void ReportIndex::add_links(const NodeReport& report) {
   }
   for (const LinkReport& link : report.links()) {
     if (link.is_down()) down_links_.emplace(report.node_id(), link.node_id());
+    uint32_t& micros =
+        round_trip_micros_[std::pair<uint32_t, uint32_t>(std::minmax({report.node_id(), link.node_id()}))];
+    micros = std::max(micros, link.round_trip_micros());
   }
 }
 
@@ -63,6 +76,34 @@ const NodeReport* ReportIndex::find_report(uint32_t node_id) const {
 bool ReportIndex::are_connected(uint32_t first_id, uint32_t second_id) const {
   return reports_.contains(first_id) && reports_.contains(second_id) && !down_links_.contains({first_id, second_id}) &&
          !down_links_.contains({second_id, first_id});
+}
+
+bool ReportIndex::is_reached_by_peer(uint32_t node_id) const {
+  return absl::c_any_of(reports_, [&](const auto& entry) {
+    const auto& links = entry.second->links();
+    return std::ranges::find(links, node_id, &LinkReport::node_id) != links.end() &&
+           !down_links_.contains({entry.first, node_id});
+  });
+}
+
+// One probe is too small a sample for the lower thresholds of the diagnosis.
+std::optional<double> ReportIndex::compute_sync_millis(uint32_t node_id) const {
+  const NodeReport* report = find_report(node_id);
+  if (report == nullptr) return std::nullopt;
+  const std::optional<double> mean_millis = server::compute_sync_millis(report->traffic());
+  if (report->probe_sync_millis() < kMaxCommitMillis) return mean_millis;
+  return std::max<double>(mean_millis.value_or(0), report->probe_sync_millis());
+}
+
+double ReportIndex::get_round_trip_millis(uint32_t first_id, uint32_t second_id) const {
+  const auto found = round_trip_micros_.find(std::pair<uint32_t, uint32_t>(std::minmax(first_id, second_id)));
+  return found == round_trip_micros_.end() ? 0 : found->second / 1e3;
+}
+
+// An entry waits for the sync in progress, and then for its own.
+bool ReportIndex::can_commit_in_time(uint32_t first_id, uint32_t second_id) const {
+  const double sync_millis = std::max(compute_sync_millis(first_id), compute_sync_millis(second_id)).value_or(0);
+  return get_round_trip_millis(first_id, second_id) + 2 * sync_millis < kMaxCommitMillis;
 }
 
 bool ReportIndex::is_isolated(uint32_t node_id) const {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <vector>
 
 #include "cluster/cluster_record.h"
@@ -31,6 +32,18 @@ class ReportIndex {
   // Whether both nodes run, and neither reports that the other does not answer.
   [[nodiscard]] bool are_connected(uint32_t first_id, uint32_t second_id) const;
 
+  // Whether a running node that shares a shard with `node_id` gets answers from it.
+  [[nodiscard]] bool is_reached_by_peer(uint32_t node_id) const;
+
+  // The mean of the node's recent log syncs, or the duration of its probe if that alone is too long for a commit.
+  [[nodiscard]] std::optional<double> compute_sync_millis(uint32_t node_id) const;
+
+  // The longer of the round trips that the two nodes report of their link. Zero if neither does.
+  [[nodiscard]] double get_round_trip_millis(uint32_t first_id, uint32_t second_id) const;
+
+  // Whether the disks and the link of two connected nodes let them complete requests without the third replica.
+  [[nodiscard]] bool can_commit_in_time(uint32_t first_id, uint32_t second_id) const;
+
   // Whether the node runs, but reaches none of the running nodes with which it shares a shard, or is silent to most
   // running nodes.
   [[nodiscard]] bool is_isolated(uint32_t node_id) const;
@@ -48,6 +61,7 @@ class ReportIndex {
   absl::flat_hash_map<uint32_t, const NodeReport*> reports_;
   absl::flat_hash_set<std::pair<uint32_t, uint32_t>> down_links_;  // The observer, then the other node.
   absl::flat_hash_map<uint32_t, size_t> silence_counts_;           // How many nodes' gossip each node does not answer.
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, uint32_t> round_trip_micros_;  // By the lower id, then the higher.
   std::vector<std::array<Replica, kReplicaCount>> shards_;
 };
 

@@ -33,6 +33,15 @@ std::string find_replica_fault(const ReportIndex& index, const NodesById& nodes,
                                                                                                             : "";
 }
 
+// Returns why the two nodes cannot be the last ones of a shard, or an empty string.
+std::string find_pair_fault(const ReportIndex& index, uint32_t first_id, uint32_t second_id) {
+  if (!index.are_connected(first_id, second_id)) return "cannot reach each other";
+  if (index.can_commit_in_time(first_id, second_id)) return "";
+  return fmt::format("are too slow: their syncs take {:.0f} and {:.0f} ms, and their round trip {:.0f} ms",
+                     index.compute_sync_millis(first_id).value_or(0), index.compute_sync_millis(second_id).value_or(0),
+                     index.get_round_trip_millis(first_id, second_id));
+}
+
 void check_shard(const ReportIndex& index, const NodesById& nodes, size_t shard) {
   const auto& replicas = index.get_replicas(shard);
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
@@ -46,9 +55,10 @@ void check_shard(const ReportIndex& index, const NodesById& nodes, size_t shard)
     }
     const uint32_t first_id = replicas[others[0]].node_id;
     const uint32_t second_id = replicas[others[1]].node_id;
-    if (index.are_connected(first_id, second_id)) continue;
-    block_stop(node, fmt::format("shard {} would depend on nodes {} and {}, which cannot reach each other", shard,
-                                 first_id, second_id));
+    const std::string fault = find_pair_fault(index, first_id, second_id);
+    if (fault.empty()) continue;
+    block_stop(node,
+               fmt::format("shard {} would depend on nodes {} and {}, which {}", shard, first_id, second_id, fault));
   }
 }
 

@@ -44,6 +44,17 @@ def test_roll_does_not_restart_the_majority_that_its_reporter_cannot_reach(
         check_promise(try_statement(cluster, WEST_INDEX, COUNT_ITEMS, retry_seconds=60), [(100,)], "the row count")
 
 
+def test_roll_does_not_restart_serving_nodes_whose_admin_ports_are_rejected(new_cluster: LocalCluster) -> None:
+    """L35."""
+    cluster = new_cluster
+    with start_relayed_cluster(cluster, 3) as relay:
+        relay.refuse_connections(1)
+        relay.refuse_connections(2)
+        report = run_roll(cluster, NEW_RELEASE, "--timeout=10")
+        check_promise(report["batches"], [], "the restarted nodes")
+        assert "accepts clients" in report["stop_reason"]
+
+
 @pytest.mark.parametrize("can_fetch_record", [True, False])
 def test_removed_node_that_began_finalization_does_not_stop_rolled_back_nodes(
     new_cluster: LocalCluster, can_fetch_record: bool

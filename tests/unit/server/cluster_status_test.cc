@@ -163,6 +163,40 @@ TEST(ClusterStatusTest, SlowDiskAndRefusedConnectionsDegradeTheHealth) {
   EXPECT_THAT(cluster.get_status().summary(), HasSubstr("Degraded: node 5 refuses connections"));
 }
 
+// F44. Node 12 is no time server, and shares shard 3 with nodes 10 and 11.
+TEST(ClusterStatusTest, NodeCannotStopBesideSlowDisk) {
+  for (const bool is_idle : {false, true}) {
+    Reports cluster(12);
+    NodeReport& report = *cluster.reports[11];
+    if (is_idle) {
+      report.set_probe_sync_millis(1000);
+    } else {
+      report.mutable_traffic()->set_sync_count(5);
+      report.mutable_traffic()->set_sync_micros(5'000'000);
+    }
+    const ClusterStatus status = cluster.get_status();
+    EXPECT_THAT(status.summary(), HasSubstr("node 12 has a slow disk, whose syncs take 1000 ms. One more failure"));
+    EXPECT_EQ(status.degraded_shard_count(), kShardCount / 4);
+    EXPECT_THAT(status.nodes(9).stop_blocker(), HasSubstr("nodes 11 and 12, which are too slow"));
+    EXPECT_TRUE(status.nodes(11).can_stop());
+  }
+}
+
+// F44.
+TEST(ClusterStatusTest, SlowLinkMakesTheThirdNodeIndispensable) {
+  Reports cluster(3);
+  LinkReport& link = *cluster.reports[2]->add_links();
+  link.set_node_id(2);
+  link.set_round_trip_micros(300'000);
+  EXPECT_EQ(cluster.get_status().health(), kHealthy);
+  link.set_round_trip_micros(1'400'000);
+  const ClusterStatus status = cluster.get_status();
+  EXPECT_EQ(status.health(), kDegraded);
+  EXPECT_THAT(status.problems(), testing::ElementsAre("Slow links: nodes 2-3 (1400 ms)"));
+  EXPECT_FALSE(status.nodes(0).can_stop());
+  EXPECT_TRUE(status.nodes(1).can_stop());
+}
+
 TEST(ClusterStatusTest, ProgressOfJoinKeepsItsTotalAndNamesTheNodeThatIsDown) {
   Reports cluster(6);
   const uint32_t source_id = 1;

@@ -1,0 +1,60 @@
+"""Commands refuse a step that would fail, or harm a serving cluster (REGION.1, OPS.4, OPS.9)."""
+
+import json
+
+from support.cluster import LocalCluster, run_tidemark
+from support.faulty_disk import FaultyDisk
+from support.promises import check_promise
+from support.waiting import wait_until
+
+
+def read_error(cluster: LocalCluster, *arguments: object) -> str:
+    result = cluster.run_admin(*arguments, check=False)
+    return result.stderr if result.returncode == 1 else ""
+
+
+def test_region_that_another_region_reaches_is_not_renamed(new_cluster: LocalCluster) -> None:
+    """F50."""
+    cluster = new_cluster
+    cluster.start(loop_count=1, memory_mib=256)
+    cluster.partition_nodes(0, peers=(2,))
+    wait_until(lambda: json.loads(cluster.fetch_admin_page("/v1/rebalance")).get("down_node_ids"), "node 3 seems down")
+    error = read_error(cluster, "region", "rename", "europe", "asia")
+    check_promise("node 3 of region" in error, True, f"whether the command is refused; error={error!r}")
+
+    cluster.kill_nodes(2)
+    wait_until(lambda: not read_error(cluster, "region", "rename", "europe", "asia"), "the lost region is renamed")
+    check_promise("cannot be named" in read_error(cluster, "region", "rename", "asia", "class"), True, "the refusal")
+
+
+def test_replacement_with_swapped_arguments_keeps_the_spare(new_cluster: LocalCluster) -> None:
+    """K1580."""
+    cluster = new_cluster
+    cluster.start(loop_count=1, memory_mib=256)
+    cluster.start_spare_nodes(1)
+    check_promise("is a spare" in read_error(cluster, "node", "replace", 4, "--with", 1), True, "the refusal")
+
+
+def test_stop_is_refused_beside_idle_node_with_slow_disk(new_cluster: LocalCluster) -> None:
+    """F44."""
+    cluster = new_cluster
+    cluster.start(node_count=4, loop_count=1, memory_mib=256)
+    assert not cluster.read_cluster_status()["nodes"][3]["is_time_server"]
+    disk = FaultyDisk(cluster, 3)
+    disk.restart_node()
+    wait_until(lambda: not read_error(cluster, "status", "--can-stop", 2), "node 2 can stop")
+
+    disk.delay_syncs(1000)
+    wait_until(lambda: "too slow" in read_error(cluster, "status", "--can-stop", 2), "the stop is refused", 20)
+    disk.delay_syncs(0)
+    wait_until(lambda: not read_error(cluster, "status", "--can-stop", 2), "node 2 can stop again")
+
+
+def test_inspect_refuses_directory_of_removed_node(new_cluster: LocalCluster) -> None:
+    """F49."""
+    cluster = new_cluster
+    cluster.start(loop_count=1, memory_mib=256)
+    [spare_id] = cluster.start_spare_nodes(1)
+    cluster.run_admin("node", "remove", spare_id)
+    result = run_tidemark("inspect", "--data-directory", cluster.nodes[spare_id - 1].data_directory, check=False)
+    check_promise((result.returncode, "was removed" in result.stderr), (1, True), "the exit status and its reason")
