@@ -534,7 +534,13 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F39](bugs/F39-truncations-stop-archiver.md) | One tenant's truncations end the archiver of all tenants | fixed | `TruncationArchiveTest` and `NeighborFailureTest` in `tests/unit/cli/archiver_test.cc` |
 | [F40](bugs/F40-archiver-stalls-after-replacements.md) | The archiver stalls once the nodes that it knew are replaced | fixed | `tests/regression/backup/test_archive_beside_changes.py::test_archiver_follows_the_replacement_of_every_node` |
 | [F41](bugs/F41-repeated-restore-fails-after-alter.md) | An interrupted `restore --at` cannot be repeated after `ALTER TABLE ADD` | fixed | `tests/regression/backup/test_archive_beside_changes.py::test_interrupted_restore_is_repeated_after_new_columns` |
+| [F44](bugs/F44-stop-permitted-beside-slow-replica.md) | `--can-stop` permits a stop beside a replica that is too slow to commit | fixed | `ClusterStatusTest.NodeCannotStopBesideSlowDisk`, `ClusterStatusTest.SlowLinkMakesTheThirdNodeIndispensable`, `tests/regression/membership/test_refused_member_changes.py` |
 | [F45](bugs/F45-voided-entry-freezes-evicted-copy.md) | One unacknowledged write of an evicted node makes `recover` refuse | fixed | `VoidedEntryDoesNotFreezeEvictedCopy` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
+| [F46](bugs/F46-orphaned-stores-exceed-request-limit.md) | `recover --drop-orphaned-stores` fails for 80 tables | fixed | `tests/regression/recovery/test_stores_of_lost_descriptors.py::test_many_orphaned_stores_are_dropped` |
+| [F47](bugs/F47-new-node-is-invisible-during-registration.md) | Without a quorum, `recover` does not see a new node, which also ignores SIGTERM | fixed | `tests/regression/membership/test_registration_without_quorum.py::test_new_node_answers_and_stops_while_its_registration_waits` |
+| [F48](bugs/F48-init-names-disks-that-never-exist.md) | A new cluster never serves if two founders could not open their directories at `init` | fixed | `test_init_founds_nothing_until_every_member_has_its_own_directory` and `test_cluster_serves_if_founders_crash_before_they_open_their_directories` in `tests/integration/test_init.py` |
+| [F49](bugs/F49-inspect-passes-refused-directory.md) | `inspect` passes a directory that `serve` refuses | fixed | `StartupPlanTest.OfflineCheckRefusesRemovedNode`, `StartupPlanTest.OfflineCheckRefusesOldFormatWithoutRecord`, `tests/regression/membership/test_refused_member_changes.py` |
+| [F50](bugs/F50-live-region-is-renamed.md) | `region rename` renames a region that is serving | fixed | `tests/regression/membership/test_refused_member_changes.py` |
 | [F64](bugs/F64-stalled-node-refuses-schema-agreement.md) | A stalled node refuses the schema agreement query, and a burst of drops stalls it | fixed | `SessionTest.TopologyQueryIsAnsweredAfterAStall`, `RoleChangeTest.TopologyQueryOutlastsTheAgeLimitOfItsQueue`, `DrainTest.BurstOfDropsRunsFewSurveysAtOnce` |
 | [F67](bugs/F67-abandoned-reservation-fails-list-edits.md) | After a short pause, list edits of uncontended rows fail for many seconds | fixed | `DelayedStatementTest.ReservationOfPausedCoordinatorFailsNoLaterStatement`, `BarrierTest.WriteIsRefusedAfterLeaseOfItsReservation` |
 | [F68](bugs/F68-retry-conflicts-with-own-assignment.md) | The retry of a write that assigns a collection conflicts with its own first attempt | fixed | `DelayedStatementTest.RepeatedAssignmentOfCollectionSucceeds`, `OtherAssignmentWithEqualTimestampIsRefused` |
@@ -547,6 +553,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [L3](bugs/L3-writes-before-the-first-epoch.md) | A new cluster can misorder one client's writes through two nodes | fixed | `tests/regression/write_order/test_timestamp_epochs.py::test_new_cluster_accepts_clients_only_after_its_first_epoch` |
 | [L12](bugs/L12-archive-lacks-keyspace-or-lost-writes.md) | An archive lacks a short-lived keyspace, or writes after an accepted loss | fixed | `ArchiverTest.KeyspaceThatLivesBetweenTwoRoundsIsArchived`, `ArchiverTest.AcceptedLossIsAGap`, |
 | [L15](bugs/L15-refutation-shows-writes-out-of-order.md) | The values of a refutation can show one concurrent write without an earlier one | open | `DelayedStatementTest.RefutationShowsConcurrentWritesInOrder`, an expected failure |
+| [L35](bugs/L35-roll-trusts-refused-connection.md) | `upgrade roll` takes a firewall's rejection for proof that a node has stopped | partly fixed | `tests/regression/upgrade/test_roll_safety.py::test_roll_does_not_restart_serving_nodes_whose_admin_ports_are_rejected` |
 | [K1100](bugs/K1100-index-name-on-two-tables.md) | Concurrent `CREATE INDEX` statements give one name to two tables | fixed | `SchemaRaceTest.ConcurrentIndexesOfSeveralTablesGetOneNameOnce`, `SchemaRaceTest.InterruptedIndexCreationDoesNotKeepTheName` in `tests/unit/cql/schema_race_test.cc` |
 | [K1101](bugs/K1101-ended-grants-accumulate.md) | The grants on dropped keyspaces fill a role | fixed | `SchemaRaceTest.EndedGrantsDoNotAccumulate` in `tests/unit/cql/schema_race_test.cc` |
 | [K1102](bugs/K1102-batch-checked-against-old-plan.md) | A batch's kind is checked against a dropped table | fixed | `BatchReplanningTest.KindOfBatchMustFitTheRecreatedTable` in `tests/unit/cql/batch_replanning_test.cc` |
@@ -579,7 +586,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1223](bugs/K1223-regional-read-misses-write-of-previous-release.md) | In a mixed cluster, `LOCAL_QUORUM` misses a write that its region acknowledged through release 0.6 | fixed | `FailoverTest.RegionalProbesStartOnceThePublicationsOfThePreviousReleaseHaveExpired` |
 | [K1224](bugs/K1224-releases-drop-late-write-checks.md) | The releases drop each other's late write checks and surveys | fixed | `tests/regression/upgrade/test_late_writes_beside_old_release.py` |
 | [K1225](bugs/K1225-stale-profile-crashes-compiler.md) | A stale optimization profile crashes the compiler | fixed | Every build, since the committed profile is older than the source |
-| [K1226](bugs/K1226-full-disk-misses-finalization.md) | A node with a full disk that misses a finalization serves no strong read | open | None |
+| [K1226](bugs/K1226-full-disk-misses-finalization.md) | A node with a full disk that misses a finalization serves no strong read | fixed | `tests/regression/upgrade/test_finalization_beside_full_disk.py` |
 | [K1227](bugs/K1227-backdating-misleads-previous-release.md) | In a mixed cluster, a tenant's delayed change of password undoes a later one | fixed | `SchemaRaceTest.StatementOfATenantRecordsItsTrueStartBeforeFinalization` |
 | [K1228](bugs/K1228-superuser-grants-starve-roles.md) | Superusers' grants to a role starve its own statements | fixed | `SchemaRaceTest.GrantsOfSuperusersDoNotStarveAChangeOfPassword` |
 | [K1229](bugs/K1229-resumed-drop-undoes-creation.md) | A paused `DROP` undoes the creation that cancelled its block | fixed | `SchemaRaceTest.DropWhoseBlockWasCancelledDoesNotUndoALaterCreation` |
@@ -654,6 +661,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | open | none |
 | [K1493](bugs/K1493-former-time-servers-stay-excluded.md) | Former time servers stay excluded for 5 s after the next failure | fixed | `RepeatedServerFailureTest.RecoveredServersReplaceTheirSuccessorsWithoutDelay` |
 | [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | fixed | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
+| [K1580](bugs/K1580-swapped-replacement-removes-spare.md) | `node replace` with swapped arguments removes the spare for good | fixed | `tests/regression/membership/test_refused_member_changes.py` |
 | [K1620](bugs/K1620-catalog-change-without-clock.md) | A schema or role change without a clock misleads later restores | fixed | `SessionTest.SchemaChangeNeedsTheClock`, `ArchiverTest.SuccessorWithTheSameCreationTimeDoesNotHideDroppedKeyspace` |
 | [K1621](bugs/K1621-archive-omits-new-keyspace.md) | `archive --once` exits with 0 although a new keyspace's first writes are not archived | fixed | `NewKeyspaceTest` and `ArchiverTest.SelectedKeyspaceThatLivesBetweenTwoRoundsIsArchived` in `tests/unit/cli/archiver_test.cc` |
 | [K1622](bugs/K1622-export-omits-unfinished-shards.md) | An export omits the shards of an unfinished rebuild without a warning | fixed | `tests/regression/recovery/test_incomplete_export.py::test_export_and_its_restore_name_the_missing_shards` |
@@ -664,6 +672,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F54](bugs/F54-list-edits-fail-other-tenants.md) | List edits fail other tenants' logged batches and list edits | fixed | `tests/regression/tenant_isolation/test_replica_shares.py`, `ByteBudgetTest` |
 | [F55](bugs/F55-hot-conditional-row-fails-other-tenants.md) | Conditional writes of one hot row fail other tenants' conditional writes | fixed | `tests/regression/tenant_isolation/test_replica_shares.py`, `ByteBudgetTest` |
 | [F60](bugs/F60-batches-exceed-memory-limit.md) | Batches of many partitions take small nodes past their memory limit | fixed | `AmplifiedWriteTest.EachPartitionOfAWriteCounts` |
+| [F62](bugs/F62-catch-up-passes-one-jump-per-round-trip.md) | An idle replica converges after 46 to 120 s if its peers restarted meanwhile | fixed | `ManyBacklogsTest.JumpsCostNoRequests` |
 | [F63](bugs/F63-closed-loop-is-shed.md) | A client with a fixed concurrency is shed at once | fixed | `BacklogTest.ClosedLoopAboveTheAgeLimitIsRefusedOnlyAtThatAge` |
 | [F57](bugs/F57-counter-fold-exceeds-memory-limit.md) | Folding a counter row takes all three replicas past the memory limit | fixed | `CounterFoldTest.EachStepOfALongFoldIsBounded` |
 | [F58](bugs/F58-wide-counter-row-unreadable.md) | A row of busy counters cannot be read, above all while a node is down (F59) | fixed | `CounterFoldTest.ReadCostDoesNotDependOnUnfoldedTime` |

@@ -27,6 +27,16 @@ node that crashed before it logged the founding could later start the shard with
 added later, so those offer their address to members that are down. That takes about six seconds, during which an `init`
 against founders that have all lost their data succeeds. The two clusters then refuse each other.
 
+### Reserving the disks
+
+An id in memory is lost if its node exits between `init` and the creation of its log. With two such nodes the cluster never served ([F48](bugs/F48-init-names-disks-that-never-exist.md)).
+
+| Option | Result |
+| --- | --- |
+| Create the directory and store the id when the node starts to wait | An image of a waiting machine would be a founding disk for good, and could later start a shard empty. |
+| Only check at the start that the directory can be created and locked | Leaves the crash just after `init`. |
+| `init` first asks each founder to lock its directory and store a new id | Chosen. Each attempt draws new ids, so a copy that was taken after a failed `init` is no founding disk. |
+
 ## Clusters of older releases
 
 Their id must stay while they can roll back. The first upgraded node adds a random `founding_id` to the record, which

@@ -1,21 +1,21 @@
 # K1226: A node with a full disk that misses a finalization serves no strong read
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model)
-- **Test:** None
+- **Test:** `tests/regression/upgrade/test_finalization_beside_full_disk.py`
 
 ## Symptom
 
-After `upgrade finalize --down-node` for a node with a full disk, its `QUORUM` reads time out, and it loses its clock, until it has space (DISK.1). Release 0.6 has this too.
+After `upgrade finalize --down-node` for a node with a full disk, its `QUORUM` reads timed out, and it lost its clock, until it had space (DISK.1). Release 0.6 has this too.
 
 ## Cause
 
-`FormatBarrier` holds, and then drops, every peer frame until the manifest is rewritten, which needs a new file.
+`FormatBarrier` holds, and then drops, every peer frame until the manifest is rewritten, which needed a new file.
 
 ## Fix
 
-Not attempted. The node could keep space for its manifest.
+Below the newest format, a node keeps `manifest.json.tmp` at the size of the finalized manifest. The activation overwrites and renames it, which needs no space.
 
 ## Cost
 
-None.
+One small file. It does not help on a copy-on-write file system, or if the disk has been full since the node's start.

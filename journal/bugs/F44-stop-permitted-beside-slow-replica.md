@@ -1,0 +1,24 @@
+# F44: `--can-stop` permits a stop beside a replica that is too slow to commit
+
+- **State:** fixed
+- **Found by:** a tester (a model)
+- **Test:** `ClusterStatusTest.NodeCannotStopBesideSlowDisk`, `ClusterStatusTest.SlowLinkMakesTheThirdNodeIndispensable`, `tests/regression/membership/test_refused_member_changes.py`
+
+## Symptom
+
+Beside a disk with syncs of 2 s, `status` said `healthy`, and the stop that `--can-stop` permitted failed 92 of 160 writes. A round trip of 1.4 s went unnoticed too.
+
+## Cause
+
+The only measure of a replica's speed was its lag, with limits far above the write timeout. The fast pair hid the slow replica from clients.
+
+## Fix
+
+A pair of replicas counts as redundancy, and as the survivors of a stop, only if its round trip and two syncs take under half of the request timeout. `upgrade roll` uses the same check.
+
+An idle node has no syncs to report, so each report also starts a synced write to an unlinked file, whose result the second check of `--can-stop` sees.
+One such sample counts only from 900 ms. Appending to the log instead would have let a status request change the disk marks.
+
+## Cost
+
+At most one synced block every 2 s while a node is polled. A node of release 0.6 reports no sync time, and counts as fast.
