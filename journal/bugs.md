@@ -676,3 +676,6 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F63](bugs/F63-closed-loop-is-shed.md) | A client with a fixed concurrency is shed at once | fixed | `BacklogTest.ClosedLoopAboveTheAgeLimitIsRefusedOnlyAtThatAge` |
 | [F57](bugs/F57-counter-fold-exceeds-memory-limit.md) | Folding a counter row takes all three replicas past the memory limit | fixed | `CounterFoldTest.EachStepOfALongFoldIsBounded` |
 | [F58](bugs/F58-wide-counter-row-unreadable.md) | A row of busy counters cannot be read, above all while a node is down (F59) | fixed | `CounterFoldTest.ReadCostDoesNotDependOnUnfoldedTime` |
+| [K1600](bugs/K1600-retry-repeats-generated-key.md) | A retried write with `now()` or `uuid()` in its key stores several rows | fixed in the manual; no server can merge these attempts | `tests/regression/cql/test_generated_values.py::test_calls_with_equal_bytes_and_timestamps_get_distinct_values` |
+| [K1601](bugs/K1601-java-discards-prepared-text.md) | A second `prepareStatement` in Java breaks the first result | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_java_statement_outlives_second_preparation` |
+| [K1602](bugs/K1602-isolated-node-fails-prepare.md) | A node without its peers fails new statements in Node.js and Python | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_new_statements_complete_beside_isolated_node` |

@@ -15,7 +15,7 @@ A batch holds only ids. After `Unprepared`, the driver looks the text up in a we
 ## Fix
 
 `connect` replaces that map with a `dict`. Keeping the speculative results alive, as before, did not cover a second caller or a dropped statement.
-The same fault was suspected in Java, but three texts that were prepared twice still executed on both nodes after a garbage collection.
+Java has the same fault, [K1601](K1601-java-discards-prepared-text.md). A first trial had missed it.
 
 ## Cost
 

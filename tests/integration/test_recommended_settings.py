@@ -29,6 +29,7 @@ WAN_DELAY_MILLIS = 230
 # Below every timeout and heartbeat of the clients, so that only the node's answer could end a wait for it earlier.
 BLOCKED_SECONDS = 25
 NEW_STATEMENT_COUNT = 12
+ISOLATED_TEXT_COUNT = 4
 PIPELINE_COUNT = 4
 PIPELINE_LANGUAGES = ["java", "node", "python"]  # In Go and Rust, the test clients have no concurrent calls.
 BATCH_TEXT_COUNT = 40  # At 200 ms per text, the batch would exceed the maximum age of a write, 7 s.
@@ -220,6 +221,45 @@ def test_python_batch_outlives_its_prepared_statements(new_cluster: LocalCluster
             client_session.execute(batch)
     totals = session.execute(SimpleStatement("SELECT * FROM app.scans", consistency_level=ConsistencyLevel.QUORUM))
     assert dict(totals) == dict.fromkeys(keys, 1)
+
+
+def test_java_statement_outlives_second_preparation(new_cluster: LocalCluster, session: Session) -> None:
+    """K1601. The restarted nodes answer Unprepared, or get the texts that the driver still has."""
+    with start_clients(new_cluster, ["java"]) as clients:
+        client = clients["java"]
+        for command in ("write", "prepare-and-discard"):
+            assert client.execute_command(command, 0, INSERT) == "ok"
+        new_cluster.kill_nodes(*EAST_INDEXES)
+        time.sleep(1)  # The driver's timer refers to the second result until its next tick.
+        assert client.execute_command("collect-garbage", 0, INSERT) == "ok"
+        new_cluster.restart_nodes(*EAST_INDEXES)
+        wait_until(lambda: client.execute_command("read", 0, SELECT) == "0", "the client has reconnected")
+        assert client.execute_command("write", 0, INSERT) == "ok"
+
+
+def test_new_statements_complete_beside_isolated_node(new_cluster: LocalCluster, session: Session) -> None:
+    """K1602. The node reaches its clients and no peer, so it refuses a PREPARE that needs another node's descriptor."""
+    with start_clients(new_cluster) as clients:
+        address = clients["node"].execute_command("suspend-write", 0, INSERT)
+        assert clients["node"].execute_command("resume-write", 0, INSERT) == "ok"
+        probed_host = address.split(":")[0]
+        isolated_index = [node.cql_host for node in new_cluster.nodes].index(probed_host)
+        key = next(generate_keys(new_cluster, session, isolated_index))
+        check_successes(execute_in_all(clients, "write", key, INSERT))
+        # A keyspace's descriptors are in the shard of its name.
+        keyspace = next(
+            name
+            for name in (f"other_{index}" for index in itertools.count())
+            if probed_host not in [host.address for host in session.cluster.metadata.get_replicas("app", name.encode())]
+        )
+        session.execute(f"CREATE KEYSPACE {keyspace} WITH replication = {REPLICATION}")
+        session.execute(f"CREATE TABLE {keyspace}.scans (id int PRIMARY KEY, value int)")
+        new_cluster.partition_nodes(isolated_index)
+        for value in range(ISOLATED_TEXT_COUNT):
+            update = f"UPDATE {keyspace}.scans SET value = {value} WHERE id = ?"
+            check_successes(execute_in_all(clients, "write", key, update))
+            # This call has no speculative attempt that could precede the refusal of the PREPARE after Unprepared.
+            assert clients["python"].execute_command("execute", key, update) == "ok"
 
 
 @mark_open_bug("K1238")

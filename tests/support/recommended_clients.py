@@ -14,6 +14,8 @@ batch: in Node.js, an idempotent batch of the statements that ";" separates. Pri
 suspend-write: in Node.js, starts a write of a new text, and suspends it after its probe. Prints the probed address.
 resume-write: resumes that write. Prints "ok".
 prepare-again: replaces the Java client's prepared statement. Prints "ok".
+prepare-and-discard: in Java, prepares the text and drops the result. Prints "ok".
+collect-garbage: in Java, runs the garbage collector. Prints "ok".
 """
 
 import os

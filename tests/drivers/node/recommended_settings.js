@@ -1,6 +1,7 @@
 'use strict';
 
 const { Client, policies, types } = require('cassandra-driver');
+const Connection = require('cassandra-driver/lib/connection');
 
 const timestamps = new policies.timestampGeneration.MonotonicTimestampGenerator();
 
@@ -20,18 +21,35 @@ class StampingClient extends Client {
   batch(...args) { return super.batch(...addTimestamp(this, args, 1)); }
 }
 
+// The driver sends a PREPARE to the next node only after a socket error or a timeout, so a refusal is marked as the former.
+const refusingAddresses = new Set();
+const { unavailableException, overloaded, isBootstrapping } = types.responseErrorCodes;
+const { prepareOnce } = Connection.prototype;
+Connection.prototype.prepareOnce = function prepareOrFailOver(text, keyspace, callback) {
+  prepareOnce.call(this, text, keyspace, (error, response) => {
+    if ([unavailableException, overloaded, isBootstrapping].includes(error?.code)) {
+      error.isSocketError = true;
+      refusingAddresses.add(this.endpoint);
+    }
+    callback(error, response);
+  });
+};
+
 // The driver does not speculate for a PREPARE, whose plan has no options. It goes to a node that has just answered
-// a probe. The next probe starts with that node too, so a paused node delays only one.
+// a probe. The next probe starts with that node too, unless it has refused a PREPARE, so a failed node delays only one.
 class ProbingPolicy extends policies.loadBalancing.DefaultLoadBalancingPolicy {
   init(client, hosts, callback) {
     this.probeHosts = () => client.execute('SELECT key FROM system.local', [], { prepare: false, isIdempotent: true, isProbe: true })
-      .then((result) => result.info.queriedHost, () => null).then((address) => { this.responsiveAddress = address; });
+      .then((result) => result.info.queriedHost, () => null).then((address) => {
+        this.responsiveAddress = address;
+        refusingAddresses.delete(address);
+      });
     super.init(client, hosts, callback);
   }
 
   newQueryPlan(keyspace, options, callback) {
     if (options && !options.getRawQueryOptions()?.isProbe) return super.newQueryPlan(keyspace, options, callback);
-    const getRank = (host) => (host.address === this.responsiveAddress ? 0 : 1);
+    const getRank = (host) => (refusingAddresses.has(host.address) ? 2 : Number(host.address !== this.responsiveAddress));
     (options ? Promise.resolve() : this.probeHosts()).then(() => super.newQueryPlan(keyspace, options,
       (error, plan) => callback(error, [...plan].sort((left, right) => getRank(left) - getRank(right)).values())));
   }

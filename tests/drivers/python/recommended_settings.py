@@ -16,7 +16,7 @@ from cassandra.policies import (
     TokenAwarePolicy,
 )
 from cassandra.pool import Host
-from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage
+from cassandra.protocol import ErrorMessage, IsBootstrappingErrorMessage, OverloadedErrorMessage
 from cassandra.query import BoundStatement, PreparedStatement, Statement
 
 
@@ -35,6 +35,18 @@ class IdempotentRetryPolicy(RetryPolicy):
 
     def on_unavailable(self, query: Statement, retry_num: int, **details: object) -> Any:
         return self.RETRY_NEXT_HOST if retry_num < 4 else self.RETHROW, None
+
+
+execute_after_prepare = ResponseFuture._execute_after_prepare
+
+
+def handle_prepare_response(future: ResponseFuture, host: Host, connection: Any, pool: Any, response: Any) -> None:
+    """Passes an error of the PREPARE that follows Unprepared to the retry policy, which the driver does not."""
+    handle_response = ResponseFuture._set_result if isinstance(response, ErrorMessage) else execute_after_prepare
+    handle_response(future, host, connection, pool, response)
+
+
+ResponseFuture._execute_after_prepare = handle_prepare_response
 
 
 def record_pages(future: ResponseFuture) -> None:

@@ -54,6 +54,14 @@ public final class RecommendedClient {
       STATEMENTS.put(text, Settings.prepareStatement(session, text));
       return "ok";
     }
+    if (command.equals("prepare-and-discard")) {
+      Settings.prepareStatement(session, text);
+      return "ok";
+    }
+    if (command.equals("collect-garbage")) {
+      System.gc();
+      return "ok";
+    }
     BoundStatement statement = bindStatement(session, key, text);
     if (command.equals("read")) {
       var rows = Settings.executeIdempotent(session, statement.setConsistencyLevel(DefaultConsistencyLevel.QUORUM));
