@@ -66,7 +66,17 @@ void replace_expired_members(ClusterRecord& record, RegionIndex region, const Cl
   }
 }
 
-void remove_departed_members(ClusterRecord& record, const LivenessView& is_live) {
+// A driver that loses the last node that it knows in its region never learns of the others.
+bool awaits_announcement(const ClusterRecord& record, const Member& member, const LivenessView& is_live,
+                         const std::set<NodeId>& unannounced_ids) {
+  std::vector<NodeId> successor_ids = list_members(record, member.region(), Member::ACTIVE);
+  std::erase_if(successor_ids, std::not_fn(is_live));
+  return is_live(NodeId{member.node_id()}) && !successor_ids.empty() &&
+         absl::c_all_of(successor_ids, [&](NodeId node_id) { return unannounced_ids.contains(node_id); });
+}
+
+void remove_departed_members(ClusterRecord& record, const LivenessView& is_live,
+                             const std::set<NodeId>& unannounced_ids) {
   const std::set<NodeId> required_ids = list_required_members(record);
   // The former target of a redirected move may hold one of the two copies of a write until that move has finished.
   const auto has_running_move = [assignments = list_assignments(record)](const Member& member) {
@@ -75,7 +85,8 @@ void remove_departed_members(ClusterRecord& record, const LivenessView& is_live)
   auto& members = *record.mutable_members();
   for (auto member = members.begin(); member != members.end();) {
     const NodeId node_id{member->node_id()};
-    if (member->state() == Member::LEAVING && !required_ids.contains(node_id) && !has_running_move(*member)) {
+    if (member->state() == Member::LEAVING && !required_ids.contains(node_id) && !has_running_move(*member) &&
+        !awaits_announcement(record, *member, is_live, unannounced_ids)) {
       member->set_state(Member::DEPARTED);
     }
     if (member->state() == Member::DEPARTED && !is_live(node_id)) {
@@ -99,7 +110,7 @@ void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& obser
     replace_expired_members(record, region, observation, is_live);
   }
   start_moves(record, is_live, limits, observation.stalled_ids);
-  remove_departed_members(record, is_live);
+  remove_departed_members(record, is_live, observation.unannounced_ids);
   supersede_lost_epochs(record);
 }
 

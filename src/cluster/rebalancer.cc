@@ -45,6 +45,9 @@ void Rebalancer::start_rounds() {
   }
   if (environment_.membership.is_disk_stalled()) report_stalled_disk();
   report_changed_rack();
+  announcements_.observe_record(
+      environment_.membership.get_record(), [this](NodeId node_id) { return environment_.membership.is_live(node_id); },
+      environment_.scheduler.get_time());
   const bool is_coordinator = find_coordinator() == environment_.node_id;
   environment_.membership.set_polls_witnesses(is_coordinator);
   if (is_coordinator) return propose_step();
@@ -140,7 +143,8 @@ void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
 ClusterObservation Rebalancer::observe_cluster() {
   ClusterObservation observation{.ready_moves = std::exchange(ready_moves_, {}),
                                  .stalled_ids = std::exchange(stalled_ids_, {}),
-                                 .racks = std::exchange(reported_racks_, {})};
+                                 .racks = std::exchange(reported_racks_, {}),
+                                 .unannounced_ids = announcements_.list_unannounced_members()};
   const MonotonicTime now = environment_.scheduler.get_time();
   const Duration delay = environment_.options.replacement_delay;
   std::erase_if(retention_deadlines_,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/paxos/register_client.h"
+#include "cluster/announcement_tracker.h"
 #include "cluster/membership.h"
 #include "cluster/rebalance_options.h"
 #include "cluster/rebalance_step.h"
@@ -60,6 +61,7 @@ class Rebalancer {
   RebalancerEnvironment environment_;
   decltype(ClusterObservation::ready_moves) ready_moves_;
   std::set<NodeId> stalled_ids_;
+  AnnouncementTracker announcements_;  // Runs on every node, since any may become the coordinator.
   decltype(ClusterObservation::racks) reported_racks_;
   std::map<NodeId, MonotonicTime> down_times_;           // When this coordinator first found each member down.
   size_t small_move_count_ = 0;                          // Consecutive reported moves of small replicas.

@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 #include <gmock/gmock.h>
 
+#include "cluster/announcement_tracker.h"
 #include "cluster/member_changes.h"
 #include "cluster/rebalance_step.h"
 #include "cluster/time_server_set.h"
@@ -86,6 +87,28 @@ class RebalanceTest : public testing::Test {
   ClusterRecord record_;
   ClusterObservation observation_;
 };
+
+// F65.
+TEST_F(RebalanceTest, LastKnownNodeOfARegionStaysUntilDriversKnowItsSuccessor) {
+  for (const uint32_t founder_count : {3, 6}) {
+    create_cluster(founder_count, 1);
+    observation_ = {};
+    AnnouncementTracker tracker;
+    MonotonicTime now;
+    MonotonicTime last_move_time;
+    const auto is_live = [](NodeId /*node_id*/) { return true; };
+    tracker.observe_record(record_, is_live, now);
+    ASSERT_TRUE(change_members(record_, {NodeId{founder_count + 1}}, {NodeId{1}}).ok());
+    for (; find_member(record_, NodeId{1})->state() != Member::DEPARTED; now += std::chrono::seconds(1)) {
+      ASSERT_LT(now, MonotonicTime(std::chrono::minutes(10)));
+      if (count_running_moves(record_) > 0) last_move_time = now;
+      tracker.observe_record(record_, is_live, now);
+      observation_.unannounced_ids = tracker.list_unannounced_members();
+      run_step();
+    }
+    EXPECT_EQ(now - last_move_time > AnnouncementTracker::kDriverRefreshTime, founder_count == 3);
+  }
+}
 
 TEST_F(RebalanceTest, GrowsAndShrinksWithFewestMoves) {
   create_cluster(9, 9);
