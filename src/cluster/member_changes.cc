@@ -80,6 +80,9 @@ absl::Status rename_region(ClusterRecord& record, const std::string& old_name, c
                     "any of its nodes, and `tidemark node status` lists them all as down",
                     member.node_id(), old_name));
   }
+  for (Member& member : *record.mutable_members()) {
+    if (member.region() == name - names.begin()) member.add_former_region_names(old_name);
+  }
   *name = new_name;
   return validate_record(record);
 }

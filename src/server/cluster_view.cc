@@ -73,12 +73,14 @@ std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord&
         NodeId{member.node_id()} != local_node_id)
       continue;
     const cluster::Address address = cluster::parse_address(member.cql_address()).value();
-    topology->nodes.push_back({.node_id = NodeId{member.node_id()},
-                               .region = static_cast<RegionIndex>(member.region()),
-                               .cql_host = address.host,
-                               .cql_port = address.port,
-                               .is_up = is_up(NodeId{member.node_id()}),
-                               .rack = member.rack()});
+    topology->nodes.push_back(
+        {.node_id = NodeId{member.node_id()},
+         .region = static_cast<RegionIndex>(member.region()),
+         .cql_host = address.host,
+         .cql_port = address.port,
+         .is_up = is_up(NodeId{member.node_id()}),
+         .rack = member.rack(),
+         .former_region_names = {member.former_region_names().begin(), member.former_region_names().end()}});
   }
   for (size_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     const replication::ShardAssignment assignment = cluster::get_assignment(record, static_cast<ShardId>(shard_index));

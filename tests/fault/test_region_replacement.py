@@ -45,6 +45,14 @@ def test_lost_region_is_replaced_under_a_new_name(new_cluster: LocalCluster, is_
         lambda: all(cluster.read_cluster_status(index)["regions"][2] == "asia" for index in (0, 1, 3, 4)),
         "every seed has the name",
     )
+    # F66: gocql panics if its keyspace lacks a region of its ring, in which the lost nodes keep the former name.
+    east_metadata = east_session.cluster.metadata
+    wait_until(
+        lambda: (
+            is_upgrading or all(name in east_metadata.keyspaces["app"].as_cql_query() for name in ("europe", "asia"))
+        ),
+        "the driver has both names",
+    )
     cluster.run_local("add-node", "--count", 6, "--regions", "east,west,asia")
     cluster.read_status()
     write_all_shards(cluster, 1, "during")

@@ -198,6 +198,14 @@ TextMap get_replication(const Topology& topology) {
   return replication;
 }
 
+TextMap get_driver_replication(const Topology& topology) {
+  TextMap replication = get_replication(topology);
+  for (const TopologyNode& node : topology.nodes) {
+    for (const std::string& region_name : node.former_region_names) replication.emplace(region_name, "1");
+  }
+  return replication;
+}
+
 std::string format_text_map(const TextMap& entries) {
   std::vector<std::string> pairs;
   for (const auto& [key, value] : entries) pairs.push_back(quote_string(key) + ": " + quote_string(value));

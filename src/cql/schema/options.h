@@ -37,6 +37,9 @@ TextMap format_ignored_options(const catalog::TableOptions& options);
 
 // Returns the replication that every keyspace has: one replica per region.
 TextMap get_replication(const Topology& topology);
+// Adds the former names of the nodes' regions. gocql keeps a node's first region, and panics if a keyspace has as many
+// regions as its ring, but lacks one of them.
+TextMap get_driver_replication(const Topology& topology);
 
 // Returns `entries` as a CQL map literal.
 std::string format_text_map(const TextMap& entries);

@@ -21,6 +21,9 @@ constexpr size_t kMaxQueuedEventCount = 2048;
 constexpr size_t kMaxInterruptedKeyspaceCount = 2048;
 constexpr Duration kRoleRetryDelay = std::chrono::seconds(2);
 constexpr Duration kAnnouncementRetryDelay = std::chrono::milliseconds(500);
+// gocql handles its events after a pause of 1 s, and discards those beyond 1,000.
+constexpr size_t kReplicationBurstEventCount = 100;
+constexpr Duration kReplicationBurstInterval = std::chrono::milliseconds(2200);
 
 constexpr std::string_view kStatusEventType = "STATUS_CHANGE";
 constexpr std::string_view kTopologyEventType = "TOPOLOGY_CHANGE";
@@ -50,6 +53,11 @@ absl::Status EventPublisher::add_subscription(ClientState& client, const std::ve
     }
   }
   update_watches(client);
+  // The driver may have had no control connection when the lost region was renamed.
+  const auto is_in_lost_region = [](const TopologyNode& node) {
+    return !node.is_up && !node.former_region_names.empty();
+  };
+  if (std::ranges::any_of(client.loop.topology->nodes, is_in_lost_region)) announce_replication_change(client);
   return absl::OkStatus();
 }
 
@@ -123,6 +131,43 @@ void EventPublisher::announce_gained_keyspaces(ClientState& client, const catalo
     if (announcement.keyspace_names.empty()) return;
   }
   scheduler_ = &client.loop.scheduler;
+  add_announcement(std::move(announcement));
+}
+
+void EventPublisher::announce_replication_change(ClientState& client) {
+  const auto subscription = subscriptions_.find(&client);
+  if (subscription == subscriptions_.end() || !subscription->second.has_schema_events) return;
+  Announcement announcement{.client = client.weak_from_this(), .is_replication_change = true};
+  if (is_visible(client.role->descriptor, 0)) {
+    announcement.keyspace_cursor = "";
+  } else {
+    for (const catalog::Grant& grant : client.role->descriptor.grants()) {
+      announcement.keyspace_names.push_back(grant.keyspace_name());
+      announcement.keyspace_ids.push_back(grant.keyspace_id());
+    }
+  }
+  scheduler_ = &client.loop.scheduler;
+  add_announcement(std::move(announcement));
+}
+
+void EventPublisher::publish_replication_events(ClientState& client, Announcement announcement) {
+  std::vector<std::string>& names = announcement.keyspace_names;
+  for (size_t count = subscriptions_.at(&client).queued_events.size();
+       count < kReplicationBurstEventCount && !names.empty(); ++count) {
+    publish_schema_event(client, {.change = catalog::SchemaEvent::Change::kUpdated,
+                                  .target = Target::kKeyspace,
+                                  .keyspace_name = names.back(),
+                                  .keyspace_id = announcement.keyspace_ids.back()});
+    names.pop_back();
+    announcement.keyspace_ids.pop_back();
+  }
+  if (names.empty() && !announcement.keyspace_cursor) return;
+  scheduler_->schedule_task(kReplicationBurstInterval, [this, announcement = std::move(announcement)]() mutable {
+    add_announcement(std::move(announcement));
+  });
+}
+
+void EventPublisher::add_announcement(Announcement announcement) {
   announcements_.push_back(std::move(announcement));
   if (announcements_.size() == 1) finish_announcement_step(absl::OkStatus());
 }
@@ -133,6 +178,10 @@ void EventPublisher::run_announcement_step() {
     const std::shared_ptr<ClientState> client = announcement.client.lock();
     if (client == nullptr || client->is_closed()) continue;
     catalog::Catalog& catalog = client->loop.catalog;
+    if (announcement.is_replication_change && !announcement.keyspace_names.empty()) {
+      publish_replication_events(*client, std::move(announcement));
+      continue;
+    }
     if (announcement.table_cursor) return announce_tables(catalog, announcement, *announcement.table_cursor);
     if (!announcement.keyspace_names.empty()) return announce_keyspace(catalog, announcement);
     if (!announcement.keyspace_cursor) continue;
@@ -140,7 +189,10 @@ void EventPublisher::run_announcement_step() {
         *announcement.keyspace_cursor,
         [this, &announcement](const absl::StatusOr<catalog::Page<catalog::KeyspaceDescriptor>>& page) {
           if (page.ok()) {
-            for (const auto& keyspace : page->descriptors) announcement.keyspace_names.push_back(keyspace.name());
+            for (const auto& keyspace : page->descriptors) {
+              announcement.keyspace_names.push_back(keyspace.name());
+              if (announcement.is_replication_change) announcement.keyspace_ids.push_back(keyspace.keyspace_id());
+            }
             announcement.keyspace_cursor = page->next_cursor;
             if (page->next_cursor.empty()) announcement.keyspace_cursor.reset();
           }
@@ -259,6 +311,13 @@ void EventPublisher::load_role(ClientState& client) {
 
 void EventPublisher::publish_topology_change(const Topology& previous, const Topology& current) {
   if (subscriptions_.empty()) return;
+  // After a rename by release 0.6, which records no former name, an event would make gocql panic at once.
+  const auto is_renamed = [&](const TopologyNode& node) {
+    return previous.region_names[node.region] != current.region_names[node.region] && !node.former_region_names.empty();
+  };
+  if (std::ranges::any_of(current.nodes, is_renamed)) {
+    for (const auto& [client, subscription] : subscriptions_) announce_replication_change(*client);
+  }
   // Drivers identify a node in an event by its address.
   std::map<std::pair<std::string, uint16_t>, const TopologyNode*> previous_nodes;
   for (const TopologyNode& node : previous.nodes) previous_nodes[{node.cql_host, node.cql_port}] = &node;

@@ -49,12 +49,15 @@ class EventPublisher {
     std::unique_ptr<Timer> send_timer;  // Runs while queued_events is not empty.
   };
 
-  // The CREATED events that a connection has yet to get for the keyspaces that its role has gained.
+  // The CREATED events that a connection has yet to get for the keyspaces that its role has gained, or the UPDATED
+  // events for all of its keyspaces after a region was renamed.
   struct Announcement {
     std::weak_ptr<ClientState> client;
     std::vector<std::string> keyspace_names;     // Announced from the back.
     std::optional<std::string> keyspace_cursor;  // Set while further keyspaces have to be listed.
     std::optional<std::string> table_cursor;     // Set once only the tables of the last keyspace remain.
+    bool is_replication_change = false;
+    std::vector<uint64_t> keyspace_ids;  // Of keyspace_names, in a replication change.
   };
 
   // Records the keyspaces that the role has lost, and returns whether the connection can no longer be brought up to
@@ -63,6 +66,9 @@ class EventPublisher {
   void request_schema_reload(ClientState& client);
 
   void announce_gained_keyspaces(ClientState& client, const catalog::RoleDescriptor& previous_role);
+  void announce_replication_change(ClientState& client);
+  void publish_replication_events(ClientState& client, Announcement announcement);
+  void add_announcement(Announcement announcement);
   // Runs one catalog read at a time for all connections, which bounds the memory of the listings.
   void run_announcement_step();
   void finish_announcement_step(const absl::Status& status);

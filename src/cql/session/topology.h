@@ -16,7 +16,8 @@ struct TopologyNode {
   std::string cql_host;  // A numeric IPv4 or IPv6 address that clients can reach.
   uint16_t cql_port = 0;
   bool is_up = true;
-  std::string rack;  // Empty if it has none.
+  std::string rack;                              // Empty if it has none.
+  std::vector<std::string> former_region_names;  // A running driver may still know it under one of these.
 
   bool operator==(const TopologyNode&) const = default;
 };

@@ -21,7 +21,7 @@ namespace {
 using RowAppender = void (*)(const Topology&, const KeyspaceContents&, std::vector<VirtualRow>&);
 
 void append_keyspace_row(const Topology& topology, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {
-  rows.push_back({contents.keyspace.name(), encode_number<uint8_t>(1), encode_map(get_replication(topology))});
+  rows.push_back({contents.keyspace.name(), encode_number<uint8_t>(1), encode_map(get_driver_replication(topology))});
 }
 
 void append_type_rows(const Topology& /*topology*/, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {

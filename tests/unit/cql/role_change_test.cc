@@ -207,6 +207,23 @@ TEST_F(RoleChangeTest, ClosedEventConnectionGetsAnEventForEachKeyspace) {
               testing::UnorderedElementsAre(HasSubstr("system"), HasSubstr("heavy"), HasSubstr("light")));
 }
 
+// F66.
+TEST_F(RoleChangeTest, RenamedRegionIsAnnouncedForEachKeyspaceAndKeepsItsFormerName) {
+  register_for_schema_events();
+  Topology topology = make_test_topology(3);
+  topology.region_names[2] = "asia";
+  topology.nodes[2].former_region_names = {"europe"};
+  topology.nodes[2].is_up = false;
+  authenticating_host_.update_topology(std::make_shared<const Topology>(topology));
+  for (const bool registers_again : {false, true}) {
+    if (registers_again) register_for_schema_events();
+    cluster.run_for(1s);
+    EXPECT_THAT(take_event_bodies(), testing::UnorderedElementsAre(HasSubstr("heavy"), HasSubstr("light")));
+  }
+  EXPECT_THAT(run_request(tenant_, Opcode::kQuery, encode_query_body("SELECT * FROM system_schema.keyspaces")).body,
+              testing::AllOf(HasSubstr("asia"), HasSubstr("europe")));
+}
+
 TEST_F(RoleChangeTest, EventQueueOverflowRevealsNoRevokedKeyspace) {
   register_for_schema_events();
 
