@@ -1,1 +1,1 @@
-tidemark_add_module(catalog tidemark_model tidemark_replication)
+tidemark_add_module(catalog tidemark_model tidemark_storage tidemark_replication)

@@ -229,18 +229,17 @@ class LoopCatalog final : public CatalogHost, public Catalog {
   std::shared_ptr<NodeCache> node_cache_;
   ChangeNotifier notifier_{environment_, *node_cache_};
   ChangePublisher publisher_{environment_};
-  Context context_{
-      environment_, {environment_.scheduler, environment_.shard_client}, *node_cache_, notifier_, publisher_};
+  Context context_{environment_, RegisterClient(environment_), *node_cache_, notifier_, publisher_};
   LoopCache cache_{context_};
   // A listing can precede the notification of a change. Later requests on this node must use what it has shown.
   const RegisterClient::RowObserver invalidate_listed_row_ = [this](const RegisterRow& row) {
     if (row.record.revision() > 1) node_cache_->invalidate_descriptor(make_cache_key(row.key), row.record.revision());
   };
-  const RegisterClient listing_registers_{environment_.scheduler, environment_.shard_client, &invalidate_listed_row_};
+  const RegisterClient listing_registers_{environment_, &invalidate_listed_row_};
   UpdateResumer resumer_{context_.registers, environment_.region, environment_.options.resume_delay,
                          make_resumable_operations(context_)};
   FenceCollector fence_collector_{environment_};
-  PaxosService paxos_service_{context_.registers, environment_.region, resumer_};
+  PaxosService paxos_service_{environment_, resumer_};
   SubscriptionService subscription_service_{environment_.scheduler, environment_.transport, *node_cache_,
                                             environment_.list_pending_tables};
 };

@@ -3,6 +3,24 @@
 #include <fmt/format.h>
 
 namespace tidemark::catalog {
+namespace {
+
+template <typename Descriptor>
+std::optional<ClockMicros> find_drop_time(const RegisterRecord& record, uint64_t (Descriptor::*get_id)() const) {
+  const absl::StatusOr<Descriptor> descriptor = parse_descriptor<Descriptor>(record);
+  if (!descriptor.ok() || descriptor->state() != OBJECT_STATE_ABSENT) return std::nullopt;
+  return (*descriptor.*get_id)() == 0 ? 0 : descriptor->change_micros();
+}
+
+}  // namespace
+
+std::optional<ClockMicros> find_drop_time(const RegisterKey& key, const RegisterRecord& record) {
+  if (record.is_counted()) return std::nullopt;
+  if (has_kind(key.name, DescriptorKind::kTable)) return find_drop_time(record, &TableDescriptor::table_id);
+  if (has_kind(key.name, DescriptorKind::kKeyspace)) return find_drop_time(record, &KeyspaceDescriptor::keyspace_id);
+  if (has_kind(key.name, DescriptorKind::kRole)) return find_drop_time(record, &RoleDescriptor::role_id);
+  return std::nullopt;
+}
 
 uint64_t get_last_update_id(const RegisterRecord& record) {
   const auto& ids = record.update_ids();

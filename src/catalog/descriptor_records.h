@@ -66,6 +66,10 @@ inline std::optional<ClockMicros> find_generation_start(const TableDescriptor& t
   return table.generation_start().clock_micros();
 }
 
+// Returns nullopt unless `record` is an absent descriptor. Otherwise returns the time of its last change, or zero if
+// the name never had an object.
+std::optional<ClockMicros> find_drop_time(const RegisterKey& key, const RegisterRecord& record);
+
 // Returns the id of the last update that changed the value, or zero.
 uint64_t get_last_update_id(const RegisterRecord& record);
 

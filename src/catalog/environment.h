@@ -13,6 +13,7 @@
 #include "base/transport.h"
 #include "catalog/descriptors.pb.h"
 #include "format/format_gate.h"
+#include "lifecycle/store_observer.h"
 #include "replication/shard_client.h"
 
 namespace tidemark::catalog {
@@ -26,6 +27,7 @@ struct Options {
   Duration max_staleness = std::chrono::seconds(60);
   // A replica resumes a drop or a truncation that it has seen unfinished for this long.
   Duration resume_delay = std::chrono::seconds(3);
+  uint32_t scan_row_limit = 1000;  // Of one read of RegisterScanner. The simulation lowers it.
 };
 
 // Converts a table into the form that requests use, once per node and revision. Called on any loop.
@@ -58,6 +60,8 @@ struct Environment {
   std::function<std::optional<ClockMicros>()> read_clock = [] { return std::nullopt; };
   // As serial::Proposer::list_pending_tables. May be null.
   std::function<std::vector<uint64_t>()> list_pending_tables;
+  // As JournaledStore::add_observer. If null, listings read the dropped names every time.
+  std::function<void(std::weak_ptr<lifecycle::StoreObserver>)> observe_store;
 };
 
 }  // namespace tidemark::catalog

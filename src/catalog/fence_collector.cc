@@ -96,20 +96,25 @@ void FenceCollector::select_candidates(const std::set<StoreName>& described_stor
 void FenceCollector::wait_for_replicas(ClockMicros clock_micros) {
   CatalogRequest request;
   request.set_required_closed_micros(clock_micros);
-  const auto ask_replica = [this, payload = request.SerializeAsString()](size_t index, StatusCallback on_done) {
+  // The question also makes an idle replica close, so one that lags does not end the round.
+  const auto has_lagging_replica = std::make_shared<bool>();
+  const auto ask_replica = [this, has_lagging_replica, payload = request.SerializeAsString()](size_t index,
+                                                                                              StatusCallback on_done) {
     environment_.shard_client.call_replica(
         static_cast<ShardId>(index / kReplicaCount),
         {static_cast<RegionIndex>(index % kReplicaCount), replication::ServiceId::kCatalog, payload, kNotifyTimeout},
-        [on_done = std::move(on_done)](const absl::StatusOr<replication::CallReply>& reply) mutable {
-          on_done(reply.ok() && reply->payload.empty() ? absl::UnavailableError("the replica lags") : reply.status());
+        [has_lagging_replica,
+         on_done = std::move(on_done)](const absl::StatusOr<replication::CallReply>& reply) mutable {
+          *has_lagging_replica |= reply.ok() && reply->payload.empty();
+          on_done(reply.status());
         });
   };
   run_steps(kShardCount * kReplicaCount, kMaxConcurrentShardCount, ask_replica,
-            [this, clock_micros](const absl::Status& status) {
+            [this, clock_micros, has_lagging_replica](const absl::Status& status) {
               const Duration max_staleness = environment_.options.max_staleness;
               if (!is_enabled_) return finish_pass();
               // A SELECT may run for as long again with a descriptor that was about to expire.
-              if (status.ok())
+              if (status.ok() && !*has_lagging_replica)
                 return environment_.scheduler.schedule_task(max_staleness * 9 / 4, [this] { remove_rows(); });
               environment_.scheduler.schedule_task(max_staleness / 4,
                                                    [this, clock_micros] { wait_for_replicas(clock_micros); });

@@ -46,7 +46,7 @@ class FenceCollector {
   void remove_row(const Row& row, ShardId shard_id, StatusCallback on_done);
 
   const Environment& environment_;
-  const RegisterClient registers_{environment_.scheduler, environment_.shard_client};
+  const RegisterClient registers_{environment_};
   bool is_enabled_ = false;
   bool is_running_ = false;  // A pass is scheduled or under way.
   std::vector<Row> rows_;

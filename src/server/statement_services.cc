@@ -23,7 +23,8 @@ std::unique_ptr<catalog::CatalogHost> create_catalog_host(const StatementEnviron
        .validate_types = cql::validate_types,
        .options = environment.catalog_options,
        .read_clock = [&clock = environment.clock] { return clock.read_clock(); },
-       .list_pending_tables = std::move(list_pending_tables)},
+       .list_pending_tables = std::move(list_pending_tables),
+       .observe_store = std::bind_front(&lifecycle::JournaledStore::add_observer, &environment.store)},
       environment.catalog_cache);
 }
 

@@ -7,6 +7,7 @@
 #include "coordination/node_database.h"
 #include "coordination/quota_service.h"
 #include "coordination/successor_finder.h"
+#include "lifecycle/journaled_store.h"
 #include "replication/shard_host.h"
 #include "serial/serial_service.h"
 
@@ -21,7 +22,7 @@ struct StatementEnvironment {
   Scheduler& scheduler;
   Transport& transport;
   Log& log;
-  ReplicaStore& store;
+  lifecycle::JournaledStore& store;
   replication::ShardHost& shard_host;      // For the shards of this loop.
   replication::ShardClient& shard_client;  // For all shards.
   clock::VersionClock& clock;

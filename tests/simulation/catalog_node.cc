@@ -25,7 +25,8 @@ CatalogNode::CatalogNode(Cluster& cluster, Node& node, const catalog::Options& o
                             const catalog::TypeUses& /*uses*/) { return absl::OkStatus(); },
        .options = options,
        .read_clock = [this] { return boot_.clock.read_clock(); },
-       .list_pending_tables = [] { return std::vector<uint64_t>(); }},
+       .list_pending_tables = [] { return std::vector<uint64_t>(); },
+       .observe_store = std::bind_front(&lifecycle::JournaledStore::add_observer, &boot_.lifecycle->get_store())},
       catalog::create_node_cache(options));
   boot_.host->register_service(ServiceId::kPaxos, catalog_host_->get_paxos_service());
   boot_.host->register_service(ServiceId::kCatalog, catalog_host_->get_catalog_service());

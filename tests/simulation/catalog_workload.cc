@@ -49,10 +49,12 @@ std::string make_guards(const catalog::CachedTable& cached) {
 }  // namespace
 
 CatalogWorkload::CatalogWorkload(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {
-  const catalog::Options options{.max_cache_bytes = simulator_.draw_chance(0.3) ? size_t{2000} : size_t{1} << 20,
-                                 .revalidation_interval = simulator_.draw_duration(milliseconds(200), seconds(20)),
-                                 .max_staleness = max_staleness_,
-                                 .resume_delay = simulator_.draw_duration(milliseconds(100), seconds(3))};
+  const catalog::Options options{
+      .max_cache_bytes = simulator_.draw_chance(0.3) ? size_t{2000} : size_t{1} << 20,
+      .revalidation_interval = simulator_.draw_duration(milliseconds(200), seconds(20)),
+      .max_staleness = max_staleness_,
+      .resume_delay = simulator_.draw_duration(milliseconds(100), seconds(3)),
+      .scan_row_limit = simulator_.draw_chance(0.3) ? 1000 : 3 + static_cast<uint32_t>(simulator_.draw_index(6))};
   for (const auto& node : cluster.nodes) {
     node->boot_listeners.emplace_back([this, options](Node& booted) {
       auto catalog_node = std::make_shared<CatalogNode>(cluster_, booted, options);
@@ -109,6 +111,12 @@ void CatalogWorkload::start_next_statement() {
   const Reference reference{
       is_permanent ? kPermanentKeyspace : kVolatileKeyspaces.at(simulator_.draw_index(kVolatileKeyspaces.size())), 0,
       std::to_string(table_index)};
+  if (simulator_.draw_chance(0.3)) record_absent_name(reference);
+  if (simulator_.draw_chance(0.1)) {
+    std::set<std::string> table_names;
+    for (const auto& [name, attributes] : permanent_attributes_) table_names.insert(name);
+    run_on_random_node([&](CatalogNode& node) { require_listed_tables(node, {}, table_names); });
+  }
   const size_t choice = simulator_.draw_index(10);
   if (choice < 2) return create_keyspace(reference.keyspace_name);
   if (choice < 5) return create_table(reference);
@@ -168,6 +176,31 @@ void CatalogWorkload::create_keyspace(const std::string& keyspace_name) {
   run_on_random_node([&](CatalogNode& node) {
     node.get_catalog().create_keyspace(keyspace, Conditional::kYes, expect_result("create keyspace", [](bool) {}));
   });
+}
+
+void CatalogWorkload::record_absent_name(const Reference& reference) {
+  const std::string name = fmt::format("{}_{}", reference.table_name, simulator_.draw_index(8));
+  run_on_random_node([&](CatalogNode& node) {
+    catalog::RegisterClient(node.get_boot().process, node)
+        .settle_revision(catalog::make_descriptor_key(catalog::DescriptorKind::kTable, reference.keyspace_name, name),
+                         1, [](const absl::StatusOr<catalog::UpdateResult>& /*result*/) {});
+  });
+}
+
+void CatalogWorkload::require_listed_tables(CatalogNode& node, const std::string& cursor,
+                                            std::set<std::string> table_names) {
+  node.get_catalog().list_tables(kPermanentKeyspace, cursor,
+                                 [this, &node, table_names = std::move(table_names)](
+                                     const absl::StatusOr<catalog::Page<TableDescriptor>>& page) mutable {
+                                   if (!page.ok()) return;
+                                   for (const TableDescriptor& table : page->descriptors)
+                                     table_names.erase(table.name());
+                                   if (!page->next_cursor.empty())
+                                     return require_listed_tables(node, page->next_cursor, std::move(table_names));
+                                   if (!table_names.empty())
+                                     throw Violation("P11: a listing lacks the table {}", *table_names.begin());
+                                   simulator_.record_event("complete listing");
+                                 });
 }
 
 void CatalogWorkload::exceed_table_quota() {

@@ -44,6 +44,10 @@ class CatalogWorkload {
   void use_cached_table(const Reference& reference);
   void create_keyspace(const std::string& keyspace_name);
   void exceed_table_quota();
+  // Writes the record that DROP TABLE IF EXISTS leaves of a missing table, beside the name of `reference`.
+  void record_absent_name(const Reference& reference);
+  // Requires that a listing, from `cursor` on, shows `table_names` of the permanent keyspace.
+  void require_listed_tables(CatalogNode& node, const std::string& cursor, std::set<std::string> table_names);
   void create_table(const Reference& reference);
   void add_attribute(const Reference& reference);
   // Requires that a node whose cached table lacks the acknowledged attribute `name` can neither write nor read

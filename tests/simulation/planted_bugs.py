@@ -902,6 +902,20 @@ PLANTED_BUGS = [
         "catalog",
     ),
     PlantedBug(
+        "skipping a name that was written after its range was retired",
+        "src/catalog/paxos/retired_ranges.cc",
+        "if (header.store_name != kDescriptorStore && header.store_name != kAcceptorStore) return;",
+        "return;",
+        "catalog",
+    ),
+    PlantedBug(
+        "retiring a name with an open proposal",
+        "src/catalog/paxos/register_scanner.cc",
+        "scanned.promised_revision <= scanned.row.record.revision()",
+        "true",
+        ScriptedTests("DroppedNamesTest.*", "tests/unit/catalog_test"),
+    ),
+    PlantedBug(
         "not reclaiming a dropped store",
         "src/lifecycle/journaled_store.cc",
         "  reclamations_.add_store(shard_id, store_name);\n",

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "catalog/descriptor_records.h"
 #include "catalog/paxos/register_rows.h"
+#include "model/resume_position.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -57,6 +59,34 @@ void send_acceptor_reply(replication::LocalReplica& replica, const RegisterKey& 
   replica.read_local(make_point_request(kDescriptorStore, key, parent_name), std::move(handle_rows));
 }
 
+void list_open_registers(replication::LocalReplica& replica, RegisterScanner& scanner, const RegisterScan& scan,
+                         Callback<std::string> reply) {
+  const auto children = std::make_shared<ListChildrenReply>();
+  auto append_name = [children, page_bytes = scan.page_bytes, size_bytes = size_t{0}](ScannedRegister scanned) mutable {
+    RegisterRow& row = scanned.row;
+    if (scanned.promised_revision == 0 ||
+        (scanned.promised_revision <= row.record.revision() && find_drop_time(row.key, row.record)))
+      return true;
+    size_bytes += row.key.name.size();
+    children->add_names(std::move(row.key.name));
+    children->add_promised_revisions(scanned.promised_revision);
+    return size_bytes <= page_bytes;
+  };
+  scanner.scan_registers(
+      replica, scan, std::move(append_name),
+      [children, reply = std::move(reply)](const absl::StatusOr<std::string>& cursor) mutable {
+        if (!cursor.ok()) return;
+        const std::optional<ResumePosition> end = decode_resume_position(*cursor);
+        children->set_has_more(!cursor->empty());
+        // The caller continues after the last name.
+        if (end && (children->names().empty() || *children->names().rbegin() != end->clustering_key)) {
+          children->add_names(std::string(end->clustering_key));
+          children->add_promised_revisions(0);
+        }
+        reply(children->SerializeAsString());
+      });
+}
+
 }  // namespace
 
 void handle_prepare(replication::LocalReplica& replica, const RegisterKey& key, const PrepareRequest& request,
@@ -81,23 +111,16 @@ void handle_accept(replication::LocalReplica& replica, const RegisterKey& key, c
                   });
 }
 
-void handle_list_children(replication::LocalReplica& replica, const RegisterKey& parent_key,
+void handle_list_children(replication::LocalReplica& replica, RegisterScanner& scanner, const RegisterKey& parent_key,
                           const ListChildrenRequest& request, Callback<std::string> reply) {
   Ballot barrier;
   barrier.set_revision(request.parent_revision() + 1);
   const RegisterScan scan{.partition = parent_key.partition, .names = {.start = request.first_name()}};
   std::string mutation = request.count_ballot() == 0 ? make_promise_mutation(parent_key, barrier)
                                                      : make_count_ballot_mutation(parent_key, request.count_ballot());
-  write_then_read(replica, std::move(mutation), make_scan_request(kAcceptorStore, scan),
-                  [reply = std::move(reply)](AcceptorPage page) mutable {
-                    ListChildrenReply children;
-                    for (AcceptorRow& row : page.rows) {
-                      children.add_names(std::move(row.key.name));
-                      children.add_promised_revisions(get_ballot_revision(row.promised_ballot));
-                    }
-                    children.set_has_more(!page.next_cursor.empty());
-                    reply(children.SerializeAsString());
-                  });
+  replica.write_local(std::move(mutation), [&replica, &scanner, scan, reply = std::move(reply)]() mutable {
+    list_open_registers(replica, scanner, scan, std::move(reply));
+  });
 }
 
 }  // namespace tidemark::catalog

@@ -4,6 +4,7 @@
 
 #include "catalog/paxos/messages.pb.h"
 #include "catalog/paxos/register_key.h"
+#include "catalog/paxos/register_scanner.h"
 #include "replication/shard_client.h"
 
 // The acceptor keeps nothing in memory and takes no lock. Each handler merges its ballot into the register's row, which
@@ -22,7 +23,7 @@ void handle_prepare(replication::LocalReplica& replica, const RegisterKey& key, 
 void handle_accept(replication::LocalReplica& replica, const RegisterKey& key, const AcceptRequest& request,
                    Callback<std::string> reply);
 
-void handle_list_children(replication::LocalReplica& replica, const RegisterKey& parent_key,
+void handle_list_children(replication::LocalReplica& replica, RegisterScanner& scanner, const RegisterKey& parent_key,
                           const ListChildrenRequest& request, Callback<std::string> reply);
 
 }  // namespace tidemark::catalog

@@ -55,24 +55,45 @@ void CountValidator::start_listing(replication::LocalReplica& replica, const Reg
 // If the local rows lag, more names are unpublished, which is safe.
 void CountValidator::read_published(replication::LocalReplica& replica, const RegisterKey& parent_key,
                                     std::string cursor) {
-  replica.read_local(
-      make_scan_request(kDescriptorStore, {.partition = parent_key.partition, .cursor = std::move(cursor)}),
-      [this, &replica, parent_key](const absl::StatusOr<std::string>& rows) {
-        absl::StatusOr<RegisterPage> page = decode_register_page(rows);
-        if (!page.ok()) return finish_listing(replica, parent_key, /*is_listed=*/false);
-        Partition& partition = partitions_.at(parent_key);
-        ProposedRevisions& unpublished = partition.unpublished_revisions;
-        for (const RegisterRow& row : page->rows) {
-          if (row.record.is_counted()) partition.names.insert(row.key.name);
-          const auto proposed = unpublished.find(row.key.name);
-          if (proposed != unpublished.end() && (row.record.is_counted() || proposed->second <= row.record.revision())) {
-            unpublished.erase(proposed);
-          }
-        }
-        if (!page->next_cursor.empty()) return read_published(replica, parent_key, std::move(page->next_cursor));
-        for (const auto& [name, revision] : unpublished) partition.names.insert(name);
-        finish_listing(replica, parent_key, /*is_listed=*/true);
-      });
+  scanner_.list_registers(replica, {.partition = parent_key.partition, .cursor = std::move(cursor)},
+                          [this, &replica, parent_key](absl::StatusOr<RegisterPage> page) {
+                            if (!page.ok()) return finish_listing(replica, parent_key, /*is_listed=*/false);
+                            count_published(parent_key, *page);
+                            if (!page->next_cursor.empty())
+                              return read_published(replica, parent_key, std::move(page->next_cursor));
+                            read_unpublished(replica, parent_key);
+                          });
+}
+
+// A lagging acceptor lists names that the local listing omits as retired.
+void CountValidator::read_unpublished(replication::LocalReplica& replica, const RegisterKey& parent_key) {
+  ReadRequest request = make_scan_read(kDescriptorStore, {.partition = parent_key.partition});
+  request.ranges.clear();
+  for (const auto& [name, revision] : partitions_.at(parent_key).unpublished_revisions) {
+    if (request.ranges.size() < request.row_limit) request.ranges.push_back(make_row_range(name));
+  }
+  if (request.ranges.empty()) return finish_listing(replica, parent_key, /*is_listed=*/true);
+  replica.read_local(encode_read_request(request),
+                     [this, &replica, parent_key](const absl::StatusOr<std::string>& rows) {
+                       const absl::StatusOr<RegisterPage> page = decode_register_page(rows);
+                       if (page.ok()) count_published(parent_key, *page);
+                       Partition& partition = partitions_.at(parent_key);
+                       for (const auto& [name, revision] : partition.unpublished_revisions)
+                         partition.names.insert(name);
+                       finish_listing(replica, parent_key, page.ok());
+                     });
+}
+
+void CountValidator::count_published(const RegisterKey& parent_key, const RegisterPage& page) {
+  Partition& partition = partitions_.at(parent_key);
+  ProposedRevisions& unpublished = partition.unpublished_revisions;
+  for (const RegisterRow& row : page.rows) {
+    if (row.record.is_counted()) partition.names.insert(row.key.name);
+    const auto proposed = unpublished.find(row.key.name);
+    if (proposed != unpublished.end() && (row.record.is_counted() || proposed->second <= row.record.revision())) {
+      unpublished.erase(proposed);
+    }
+  }
 }
 
 void CountValidator::finish_listing(replication::LocalReplica& replica, const RegisterKey& parent_key, bool is_listed) {

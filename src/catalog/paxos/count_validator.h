@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/paxos/register_client.h"
+#include "catalog/paxos/register_scanner.h"
 
 namespace tidemark::catalog {
 
@@ -21,8 +21,8 @@ class CountValidator {
   // Returns whether this replica is running a proposal for a key and revision.
   using ProposalLookup = std::function<bool(const RegisterKey&, uint64_t)>;
 
-  CountValidator(const RegisterClient& client, ProposalLookup is_proposing)
-      : client_(client), is_proposing_(std::move(is_proposing)) {}
+  CountValidator(const RegisterClient& client, RegisterScanner& scanner, ProposalLookup is_proposing)
+      : client_(client), scanner_(scanner), is_proposing_(std::move(is_proposing)) {}
 
   // Starts to list the partition of `parent_key`, unless it was listed recently.
   void prefetch_names(replication::LocalReplica& replica, const RegisterKey& parent_key);
@@ -52,11 +52,14 @@ class CountValidator {
 
   void start_listing(replication::LocalReplica& replica, const RegisterKey& parent_key);
   void read_published(replication::LocalReplica& replica, const RegisterKey& parent_key, std::string cursor);
+  void read_unpublished(replication::LocalReplica& replica, const RegisterKey& parent_key);
+  void count_published(const RegisterKey& parent_key, const RegisterPage& page);
   void finish_listing(replication::LocalReplica& replica, const RegisterKey& parent_key, bool is_listed);
   void answer_waiters(replication::LocalReplica& replica, const RegisterKey& parent_key);
   void schedule_expiry(const RegisterKey& parent_key);
 
   RegisterClient client_;
+  RegisterScanner& scanner_;
   ProposalLookup is_proposing_;
   std::map<RegisterKey, Partition> partitions_;  // By parent key.
 };

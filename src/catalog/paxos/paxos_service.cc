@@ -22,14 +22,39 @@ void PaxosService::handle_call(replication::LocalReplica& replica, NodeId /*call
       resumer_.follow_register(key, request.accept().ballot().revision());
       return handle_accept(replica, key, request.accept(), std::move(reply));
     case PaxosRequest::kListChildren:
-      return handle_list_children(replica, key, request.list_children(), std::move(reply));
+      return handle_list_children(replica, scanner_, key, request.list_children(), std::move(reply));
     case PaxosRequest::kPropose:
       return handle_propose(replica, key, std::move(*request.mutable_propose()), std::move(reply));
     case PaxosRequest::kInspect:
       return resumer_.handle_inspect(replica, request.inspect(), std::move(reply));
+    case PaxosRequest::kScan:
+      return handle_scan(replica, request.scan(), std::move(reply));
     case PaxosRequest::OPERATION_NOT_SET:
       return;
   }
+}
+
+void PaxosService::handle_scan(replication::LocalReplica& replica, const ScanRequest& request,
+                               Callback<std::string> reply) {
+  if (NodeId{request.node_id()} != node_id_) return reply({});
+  RegisterScan scan{.names = {request.start_name(), request.end_name()},
+                    .cursor = request.cursor(),
+                    .page_bytes = request.page_bytes(),
+                    .max_row_bytes = request.max_row_bytes(),
+                    .row_limit = request.row_limit()};
+  if (request.has_partition()) scan.partition = request.partition();
+  scanner_.list_registers(replica, scan, [reply = std::move(reply)](absl::StatusOr<RegisterPage> page) mutable {
+    if (!page.ok()) return reply({});
+    ScanReply result;
+    result.set_next_cursor(std::move(page->next_cursor));
+    for (RegisterRow& row : page->rows) {
+      ScanReply::Row& added = *result.add_rows();
+      added.set_partition(std::move(row.key.partition));
+      added.set_name(std::move(row.key.name));
+      *added.mutable_record() = std::move(row.record);
+    }
+    reply(result.SerializeAsString());
+  });
 }
 
 // Calls this region's acceptor, because only a call reports the epoch of a vote.

@@ -9,6 +9,7 @@
 #include "catalog/paxos/count_validator.h"
 #include "catalog/paxos/record_counter.h"
 #include "catalog/paxos/register_client.h"
+#include "catalog/paxos/register_scanner.h"
 #include "catalog/paxos/update_resumer.h"
 
 namespace tidemark::catalog {
@@ -17,13 +18,15 @@ namespace tidemark::catalog {
 // Requests for one revision share one proposal, so nodes that race for a name do not preempt each other.
 class PaxosService : public replication::ShardService {
  public:
-  // `resumer` must outlive the service.
-  PaxosService(const RegisterClient& client, RegionIndex region, UpdateResumer& resumer)
-      : client_(client),
-        region_(region),
+  // `environment` and `resumer` must outlive the service.
+  PaxosService(const Environment& environment, UpdateResumer& resumer)
+      : client_(environment),
+        node_id_(environment.node_id),
+        region_(environment.region),
         resumer_(resumer),
-        counter_(client),
-        validator_(client, [this](const RegisterKey& key, uint64_t revision) {
+        scanner_(environment),
+        counter_(client_, scanner_),
+        validator_(client_, scanner_, [this](const RegisterKey& key, uint64_t revision) {
           return proposal_replies_.contains({key, revision});
         }) {}
 
@@ -33,6 +36,7 @@ class PaxosService : public replication::ShardService {
  private:
   using Instance = std::pair<RegisterKey, uint64_t>;  // A key and a revision.
 
+  void handle_scan(replication::LocalReplica& replica, const ScanRequest& request, Callback<std::string> reply);
   void cast_second_vote(PaxosRequest request, Callback<std::string> reply);
   void handle_propose(replication::LocalReplica& replica, const RegisterKey& key, ProposeRequest request,
                       Callback<std::string> reply);
@@ -42,8 +46,10 @@ class PaxosService : public replication::ShardService {
   void finish_proposal(const Instance& instance, const ProposeReply& reply);
 
   RegisterClient client_;
+  const NodeId node_id_;
   const RegionIndex region_;
   UpdateResumer& resumer_;
+  RegisterScanner scanner_;
   RecordCounter counter_;
   CountValidator validator_;
   std::map<Instance, std::vector<Callback<std::string>>> proposal_replies_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "catalog/paxos/register_rows.h"
-
 namespace tidemark::catalog {
 namespace {
 
@@ -52,10 +50,7 @@ void RecordCounter::count_rows(replication::LocalReplica* replica, RegisterScan 
     answer_waiters(partition_key, std::move(names));
   };
   if (replica == nullptr) return client_.list_registers(scan, replication::ReadLevel::kStrong, std::move(handle_page));
-  replica->read_local(make_scan_request(kDescriptorStore, scan),
-                      [handle_page = std::move(handle_page)](const absl::StatusOr<std::string>& rows) mutable {
-                        handle_page(decode_register_page(rows));
-                      });
+  scanner_.list_registers(*replica, scan, std::move(handle_page));
 }
 
 void RecordCounter::answer_waiters(const std::string& partition_key,

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/paxos/register_client.h"
+#include "catalog/paxos/register_scanner.h"
 
 namespace tidemark::catalog {
 
@@ -15,7 +15,7 @@ namespace tidemark::catalog {
 // acceptor hears of it, but does not see the proposals of other replicas: CountValidator does.
 class RecordCounter {
  public:
-  explicit RecordCounter(const RegisterClient& client) : client_(client) {}
+  RecordCounter(const RegisterClient& client, RegisterScanner& scanner) : client_(client), scanner_(scanner) {}
 
   // Yields whether `key` may become a counted record, or the error of a read. False rests on a strong read. After true,
   // call release_name when the proposal has ended.
@@ -43,6 +43,7 @@ class RecordCounter {
   void schedule_expiry(const std::string& partition_key);
 
   RegisterClient client_;
+  RegisterScanner& scanner_;
   std::map<std::string, Partition> partitions_;
 };
 

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "base/concurrent_steps.h"
+#include "catalog/descriptor_records.h"
+#include "catalog/environment.h"
+#include "catalog/paxos/paxos_timeouts.h"
 #include "catalog/paxos/quorum_call.h"
 #include "catalog/paxos/register_rows.h"
 
@@ -12,8 +15,10 @@ namespace {
 using RevisionsCallback = Callback<absl::StatusOr<ProposedRevisions>>;
 
 constexpr size_t kMaxConcurrentSettlements = 64;
+// A keyspace's drop lists its tables while their writes wait, so only the size in bytes should end a page.
+constexpr uint32_t kChildrenPerPage = 8000;
 
-absl::StatusOr<std::string> extract_rows(replication::ReadResult result) {
+absl::StatusOr<std::string> extract_rows(replication::ReadResult& result) {
   if (result.outcome == replication::Outcome::kSuccess) return std::move(result.rows);
   if (result.outcome == replication::Outcome::kUnavailable) {
     return absl::UnavailableError("too few replicas of the catalog shard are reachable");
@@ -47,6 +52,7 @@ void list_children_from(const RegisterClient& client, PaxosRequest request, Prop
           return list_children_from(client, std::move(request), std::move(names), std::move(on_done));
         }
         names.erase(request.name());
+        std::erase_if(names, [](const auto& entry) { return entry.second == 0; });  // These only ended a page.
         on_done(std::move(names));
       });
 }
@@ -78,9 +84,11 @@ void list_accepted_children(const RegisterClient& client, const RegisterKey& par
 }
 
 void read_page(const RegisterClient& client, const RegisterKey& parent_key, std::string cursor, PageCallback on_done) {
-  client.list_registers(
-      {.shard_id = get_register_shard(parent_key), .partition = parent_key.partition, .cursor = std::move(cursor)},
-      replication::ReadLevel::kStrong, std::move(on_done));
+  client.list_registers({.shard_id = get_register_shard(parent_key),
+                         .partition = parent_key.partition,
+                         .cursor = std::move(cursor),
+                         .row_limit = kChildrenPerPage},
+                        replication::ReadLevel::kStrong, std::move(on_done));
 }
 
 // Raises `revisions` to those of the published records from `cursor` on.
@@ -90,6 +98,7 @@ void add_published_revisions(const RegisterClient& client, const RegisterKey& pa
             [client, parent_key, revisions, on_done = std::move(on_done)](absl::StatusOr<RegisterPage> page) mutable {
               if (!page.ok()) return on_done(page.status());
               for (const RegisterRow& row : page->rows) {
+                if (find_drop_time(row.key, row.record)) continue;
                 uint64_t& revision = (*revisions)[row.key.name];
                 revision = std::max(revision, row.record.revision());
               }
@@ -120,7 +129,50 @@ void visit_pages(const RegisterClient& client, const RegisterKey& parent_key, ab
             });
 }
 
+// Whether dropped names have cut `page` short, or fill much of it.
+bool needs_live_scan(const Environment& environment, const RegisterPage& page) {
+  const size_t min_count = page.next_cursor.empty() ? environment.options.scan_row_limit : 1;
+  const auto is_absent = [](const RegisterRow& row) { return find_drop_time(row.key, row.record).has_value(); };
+  return environment.format_gate.is_active(format::kFormat6) && page.rows.size() >= min_count &&
+         static_cast<size_t>(std::ranges::count_if(page.rows, is_absent)) >= min_count;
+}
+
+// Reads the page of `scan` again without its retired registers, from the replica that has answered `read` and so has
+// every write that this had to see. Yields `page` if that fails.
+void scan_live_registers(replication::ShardClient& shard_client, const RegisterScan& scan,
+                         const replication::ReadResult& read, RegisterPage page, PageCallback on_done) {
+  PaxosRequest request;
+  ScanRequest& message = *request.mutable_scan();
+  message.set_node_id(to_underlying(read.replica_id));
+  if (scan.partition) message.set_partition(*scan.partition);
+  message.set_start_name(scan.names.start);
+  message.set_end_name(scan.names.end);
+  message.set_cursor(scan.cursor);
+  message.set_page_bytes(scan.page_bytes);
+  message.set_max_row_bytes(scan.max_row_bytes);
+  message.set_row_limit(scan.row_limit);
+  shard_client.call_replica(
+      scan.shard_id,
+      {read.replica_region, replication::ServiceId::kPaxos, request.SerializeAsString(), kAcceptorTimeout},
+      [page = std::move(page),
+       on_done = std::move(on_done)](const absl::StatusOr<replication::CallReply>& result) mutable {
+        ScanReply reply;
+        if (result.ok() && reply.ParseFromString(result->payload) && reply.has_next_cursor()) {
+          page = {.next_cursor = reply.next_cursor()};
+          for (ScanReply::Row& row : *reply.mutable_rows())
+            page.rows.push_back({{row.partition(), row.name()}, std::move(*row.mutable_record())});
+        }
+        on_done(std::move(page));
+      });
+}
+
 }  // namespace
+
+RegisterClient::RegisterClient(const Environment& environment, const RowObserver* observe_row)
+    : scheduler_(&environment.scheduler),
+      shard_client_(&environment.shard_client),
+      environment_(&environment),
+      observe_row_(observe_row) {}
 
 void RegisterClient::read_register(const RegisterKey& key, replication::ReadLevel level, RecordCallback on_done) const {
   // Revisions order a register's values, not the read floor. Completing the floor of every catalog shard after a
@@ -128,20 +180,26 @@ void RegisterClient::read_register(const RegisterKey& key, replication::ReadLeve
   if (level == replication::ReadLevel::kLocal) level = replication::ReadLevel::kUnprobed;
   shard_client_->read_rows(get_register_shard(key), level, make_point_request(kDescriptorStore, key),
                            [on_done = std::move(on_done)](replication::ReadResult result) mutable {
-                             on_done(decode_register_record(extract_rows(std::move(result))));
+                             on_done(decode_register_record(extract_rows(result)));
                            });
 }
 
 void RegisterClient::list_registers(const RegisterScan& scan, replication::ReadLevel level,
                                     PageCallback on_done) const {
+  auto yield_page = [observe_row = observe_row_,
+                     on_done = std::move(on_done)](absl::StatusOr<RegisterPage> page) mutable {
+    if (page.ok() && observe_row != nullptr) {
+      for (const RegisterRow& row : page->rows) (*observe_row)(row);
+    }
+    on_done(std::move(page));
+  };
   shard_client_->read_rows(
       scan.shard_id, level, make_scan_request(kDescriptorStore, scan),
-      [observe_row = observe_row_, on_done = std::move(on_done)](replication::ReadResult result) mutable {
-        absl::StatusOr<RegisterPage> page = decode_register_page(extract_rows(std::move(result)));
-        if (page.ok() && observe_row != nullptr) {
-          for (const RegisterRow& row : page->rows) (*observe_row)(row);
-        }
-        on_done(std::move(page));
+      [environment = environment_, scan, yield_page = std::move(yield_page)](replication::ReadResult result) mutable {
+        absl::StatusOr<RegisterPage> page = decode_register_page(extract_rows(result));
+        if (environment == nullptr || !page.ok() || !needs_live_scan(*environment, *page))
+          return yield_page(std::move(page));
+        scan_live_registers(environment->shard_client, scan, result, *std::move(page), std::move(yield_page));
       });
 }
 

@@ -18,6 +18,8 @@
 
 namespace tidemark::catalog {
 
+struct Environment;
+
 // What an updater decides to write.
 struct RegisterChange {
   std::string value;
@@ -77,6 +79,7 @@ struct RegisterScan {
   std::string cursor;                       // Empty for the first page.
   uint32_t page_bytes = uint32_t{1} << 20;  // A page ends with the row that exceeds this size.
   uint32_t max_row_bytes = 0;               // If nonzero, a larger row fails the scan with OutOfRange.
+  uint32_t row_limit = 1000;
 };
 
 struct RegisterPage {
@@ -103,9 +106,12 @@ class RegisterClient {
  public:
   using RowObserver = std::function<void(const RegisterRow&)>;
 
-  // `observe_row` is null, or outlives the client and sees each row before list_registers yields it.
-  RegisterClient(Scheduler& scheduler, replication::ShardClient& shard_client, const RowObserver* observe_row = nullptr)
-      : scheduler_(&scheduler), shard_client_(&shard_client), observe_row_(observe_row) {}
+  RegisterClient(Scheduler& scheduler, replication::ShardClient& shard_client)
+      : scheduler_(&scheduler), shard_client_(&shard_client) {}
+
+  // The listings of this client may omit retired registers (RegisterScanner). `observe_row` is null, or sees each row
+  // before list_registers yields it. Both must outlive the client.
+  explicit RegisterClient(const Environment& environment, const RowObserver* observe_row = nullptr);
 
   // Yields revision 0 for a register that was never written.
   void read_register(const RegisterKey& key, replication::ReadLevel level, RecordCallback on_done) const;
@@ -125,7 +131,8 @@ class RegisterClient {
   // no update that was proposed for it can still take effect. `revision - 1` must be published.
   void settle_revision(RegisterKey key, uint64_t revision, UpdateCallback on_done) const;
 
-  // Lists the other registers of the parent's partition that were ever proposed. `parent_revision` must be published.
+  // Lists the other registers of the parent's partition that were ever proposed, but may omit those with an absent
+  // descriptor and no open proposal. `parent_revision` must be published.
   // An update that depends on an earlier revision of the parent either is listed, or never takes effect; settling the
   // next revision of a listed register ends it. A published register is listed also if its acceptor rows are lost.
   void list_children(const RegisterKey& parent_key, uint64_t parent_revision,
@@ -137,7 +144,7 @@ class RegisterClient {
   void settle_children(const RegisterKey& parent_key, uint64_t parent_revision, RecordsVisitor visit_records,
                        Callback<absl::Status> on_done) const;
 
-  // Records `count_ballot` for the parent, and lists the other registers of its partition that were ever proposed. A
+  // Records `count_ballot` for the parent, and lists the registers with acceptor rows as list_children does. A
   // prepare that names the parent either is listed, or reports at least that ballot.
   void list_proposals(const RegisterKey& parent_key, uint64_t count_ballot,
                       Callback<absl::StatusOr<ProposedRevisions>> on_done) const;
@@ -148,7 +155,8 @@ class RegisterClient {
  private:
   Scheduler* scheduler_;
   replication::ShardClient* shard_client_;
-  const RowObserver* observe_row_;
+  const Environment* environment_ = nullptr;
+  const RowObserver* observe_row_ = nullptr;
 };
 
 }  // namespace tidemark::catalog

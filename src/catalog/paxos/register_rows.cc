@@ -13,7 +13,6 @@ namespace {
 constexpr AttributeId kRecordAttribute = 1;
 constexpr AttributeId kPromiseAttribute = 2;
 constexpr AttributeId kCountBallotAttribute = 3;
-constexpr uint32_t kScanRowLimit = 1000;
 
 std::string make_cell_mutation(const StoreName& store_name, const RegisterKey& key, AttributeId attribute_id,
                                std::string_view value, const Version& version) {
@@ -73,14 +72,18 @@ std::string make_point_request(const StoreName& store_name, const RegisterKey& k
   return encode_read_request(request);
 }
 
+ReadRequest make_scan_read(const StoreName& store_name, const RegisterScan& scan) {
+  return {.store_name = store_name,
+          .partition_key = scan.partition,
+          .ranges = {scan.names},
+          .row_cost_limit = scan.max_row_bytes,
+          .resume_position = scan.cursor,
+          .row_limit = scan.row_limit,
+          .byte_limit = scan.page_bytes};
+}
+
 std::string make_scan_request(const StoreName& store_name, const RegisterScan& scan) {
-  return encode_read_request({.store_name = store_name,
-                              .partition_key = scan.partition,
-                              .ranges = {scan.names},
-                              .row_cost_limit = scan.max_row_bytes,
-                              .resume_position = scan.cursor,
-                              .row_limit = kScanRowLimit,
-                              .byte_limit = scan.page_bytes});
+  return encode_read_request(make_scan_read(store_name, scan));
 }
 
 absl::StatusOr<AcceptorPage> decode_acceptor_page(const absl::StatusOr<std::string>& result) {

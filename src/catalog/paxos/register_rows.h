@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/paxos/register_client.h"
+#include "model/read_request.h"
 #include "model/store_name.h"
 #include "model/version.h"
 
@@ -40,6 +41,7 @@ std::string make_accept_mutation(const RegisterKey& key, const AcceptRequest& re
 
 // Selects the row of `key` and, unless it is empty, that of `other_name` in the same partition.
 std::string make_point_request(const StoreName& store_name, const RegisterKey& key, std::string_view other_name = {});
+ReadRequest make_scan_read(const StoreName& store_name, const RegisterScan& scan);
 std::string make_scan_request(const StoreName& store_name, const RegisterScan& scan);
 
 // Each passes on the error of `result`, and returns DataLoss for malformed rows.

@@ -17,6 +17,7 @@ class KeyRangeSet {
   void remove_range(const KeyRange& range);
 
   [[nodiscard]] bool is_empty() const { return starts_by_end_.empty(); }
+  [[nodiscard]] size_t get_range_count() const { return starts_by_end_.size(); }
   [[nodiscard]] bool contains_key(std::string_view key) const;
   [[nodiscard]] bool overlaps_range(const KeyRange& range) const;
 

@@ -34,8 +34,8 @@ constexpr Duration kRequestTimeout = 1800ms;
 
 class FakeCluster::Replica final : public replication::LocalReplica {
  public:
-  Replica(Scheduler& scheduler, ReplicaStore& store, ShardId shard_id)
-      : scheduler_(scheduler), store_(store), shard_id_(shard_id) {}
+  Replica(Scheduler& scheduler, FakeCluster& cluster, size_t region, ShardId shard_id)
+      : scheduler_(scheduler), cluster_(cluster), region_(region), shard_id_(shard_id) {}
 
   [[nodiscard]] ShardId get_shard_id() const override { return shard_id_; }
   [[nodiscard]] ClockMicros get_closed_micros() const override { return 0; }
@@ -48,18 +48,22 @@ class FakeCluster::Replica final : public replication::LocalReplica {
   void write_local(std::string mutation, Task on_done) override {
     scheduler_.schedule_task(kSyncDelay,
                              [this, mutation = std::move(mutation), on_done = std::move(on_done)]() mutable {
-                               store_.apply_mutation(shard_id_, mutation);
+                               cluster_.apply_to_replica(region_, shard_id_, mutation);
                                on_done();
                              });
   }
 
   void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override {
-    store_.read_rows(shard_id_, request, std::move(on_done));
+    cluster_.replica_stores_[region_]->read_rows(shard_id_, request, [&](absl::StatusOr<std::string> rows) {
+      cluster_.local_read_bytes_ += rows.value_or("").size();
+      on_done(std::move(rows));
+    });
   }
 
  private:
   Scheduler& scheduler_;
-  ReplicaStore& store_;
+  FakeCluster& cluster_;
+  size_t region_;
   ShardId shard_id_;
 };
 
@@ -80,13 +84,15 @@ class FakeCluster::Node final : public Scheduler,
         {static_cast<NodeId>(index_ + 1), static_cast<RegionIndex>(index_ % kReplicaCount), ShardId{}, *this, *this,
          *this, cluster_.format_gate_, cluster_.compile_table_ ? cluster_.compile_table_ : copy_descriptor,
          cluster_.type_validator_, cluster_.options_, [this] { return cluster_.read_clock_(); },
-         [this] { return index_ == 2 ? cluster_.faults_.pending_table_ids : std::vector<uint64_t>(); }},
+         [this] { return index_ == 2 ? cluster_.faults_.pending_table_ids : std::vector<uint64_t>(); },
+         [this](std::weak_ptr<lifecycle::StoreObserver> observer) {
+           cluster_.observers_.at(index_) = std::move(observer);
+         }},
         create_node_cache(cluster_.options_));
     if (index_ >= kReplicaCount) return;
     std::vector<ShardId> shard_ids;
     for (size_t shard = 0; shard < kShardCount; ++shard) {
-      replicas_.emplace_back(*this, *cluster_.replica_stores_[index_],
-                             shard_ids.emplace_back(static_cast<ShardId>(shard)));
+      replicas_.emplace_back(*this, cluster_, index_, shard_ids.emplace_back(static_cast<ShardId>(shard)));
     }
     host_->set_replica_shards(shard_ids);
   }
@@ -140,9 +146,11 @@ class FakeCluster::Node final : public Scheduler,
     // The rows are taken at the earliest moment that the contract allows.
     ReplicaStore& store = is_strong ? cluster_.committed_store_ : *cluster_.replica_stores_[home_index];
     store.read_rows(shard_id, request, [&](absl::StatusOr<std::string> rows) {
-      schedule_task(*delay, [rows = request.empty() ? "" : *std::move(rows), on_done = std::move(on_done)]() mutable {
-        on_done({Outcome::kSuccess, std::move(rows)});
-      });
+      const auto region = static_cast<RegionIndex>(request.empty() ? 0 : home_index);
+      schedule_task(*delay,
+                    [region, rows = request.empty() ? "" : *std::move(rows), on_done = std::move(on_done)]() mutable {
+                      on_done({Outcome::kSuccess, std::move(rows), NodeId{region + 1U}, region});
+                    });
     });
   }
 
@@ -282,13 +290,17 @@ std::optional<Duration> FakeCluster::draw_quorum_delay(size_t node_index) {
   return delays[1];
 }
 
+void FakeCluster::apply_to_replica(size_t region, ShardId shard_id, const std::string& mutation) {
+  if (const auto observer = observers_[region].lock()) observer->handle_system_mutation(shard_id, mutation);
+  replica_stores_[region]->apply_mutation(shard_id, mutation);
+}
+
 void FakeCluster::commit_mutation(size_t node_index, ShardId shard_id, const std::string& mutation) {
   committed_store_.apply_mutation(shard_id, mutation);
   for (size_t replica = 0; replica < kReplicaCount; ++replica) {
     Duration lag = replica == node_index % kReplicaCount ? Duration() : draw_delay(node_index, replica);
     if (faults_.lagging_region == replica) lag += 10s;
-    schedule_task(
-        lag, [this, replica, shard_id, mutation] { replica_stores_[replica]->apply_mutation(shard_id, mutation); });
+    schedule_task(lag, [this, replica, shard_id, mutation] { apply_to_replica(replica, shard_id, mutation); });
   }
 }
 

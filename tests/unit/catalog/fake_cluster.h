@@ -82,6 +82,7 @@ class FakeCluster final : public Scheduler {
   // Whether that replica refuses a write to `store_name` that was planned with `revision` of its table.
   [[nodiscard]] bool is_refused(RegionIndex region, const StoreName& store_name, uint64_t revision);
   [[nodiscard]] size_t get_read_count() const { return read_count_; }
+  [[nodiscard]] size_t get_local_read_bytes() const { return local_read_bytes_; }
   [[nodiscard]] size_t get_call_count() const { return call_count_; }
   [[nodiscard]] size_t get_compile_count() const { return compile_count_; }
   [[nodiscard]] size_t get_notification_count(size_t node_index) const { return notification_counts_.at(node_index); }
@@ -95,6 +96,7 @@ class FakeCluster final : public Scheduler {
   void send_task(size_t from_index, size_t to_index, Callback<Node&> task);
   // Returns the round trip to the second nearest running replica, or nullopt if there is none.
   std::optional<Duration> draw_quorum_delay(size_t node_index);
+  void apply_to_replica(size_t region, ShardId shard_id, const std::string& mutation);
   void commit_mutation(size_t node_index, ShardId shard_id, const std::string& mutation);
 
   Options options_;
@@ -106,10 +108,12 @@ class FakeCluster final : public Scheduler {
   simulation::Simulator simulator_;
   storage::MemoryStore committed_store_{*this};  // What strong reads see.
   std::array<std::unique_ptr<storage::MemoryStore>, kReplicaCount> replica_stores_;
+  std::array<std::weak_ptr<lifecycle::StoreObserver>, kReplicaCount> observers_;
   std::array<uint64_t, kReplicaCount> epochs_{};
   std::array<std::shared_ptr<Node>, kNodeCount> nodes_;
   std::array<size_t, kNodeCount> notification_counts_{};
   size_t read_count_ = 0;
+  size_t local_read_bytes_ = 0;
   size_t call_count_ = 0;
   size_t compile_count_ = 0;
 };
