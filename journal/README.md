@@ -116,6 +116,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Schema propagation: revision floors, deferred events and fence removal](schema-propagation.md)
 - [Descriptor cache: no lock on a hit, and no copy per event loop](descriptor-cache.md)
 - [Ordering the lifecycle journal and the row store](lifecycle-journal.md)
+- [Listings cost what is alive](dropped-names.md)
 - [What a dropped store costs a node](dropped-stores.md)
 - [ALTER TYPE: validating every use of the type](type-changes.md)
 - [Bound user type values that lack fields](incomplete-user-type-values.md)

@@ -679,3 +679,6 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1600](bugs/K1600-retry-repeats-generated-key.md) | A retried write with `now()` or `uuid()` in its key stores several rows | fixed in the manual; no server can merge these attempts | `tests/regression/cql/test_generated_values.py::test_calls_with_equal_bytes_and_timestamps_get_distinct_values` |
 | [K1601](bugs/K1601-java-discards-prepared-text.md) | A second `prepareStatement` in Java breaks the first result | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_java_statement_outlives_second_preparation` |
 | [K1602](bugs/K1602-isolated-node-fails-prepare.md) | A node without its peers fails new statements in Node.js and Python | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_new_statements_complete_beside_isolated_node` |
+| [F61](bugs/F61-dropped-names-disable-keyspace.md) | Dropped table names disable a keyspace for good | fixed | `DroppedNamesTest` in `tests/unit/catalog/dropped_names_test.cc`, the simulation's scenario `catalog` |
+| [F65](bugs/F65-replacement-leaves-drivers-without-host.md) | `node replace` leaves Python clients without any host | fixed | `RebalanceTest.LastKnownNodeOfARegionStaysUntilDriversKnowItsSuccessor` |
+| [F66](bugs/F66-region-rename-crashes-gocql.md) | `region rename` crashes the gocql applications of the other regions | fixed | `RoleChangeTest.RenamedRegionIsAnnouncedForEachKeyspaceAndKeepsItsFormerName`, `tests/fault/test_region_replacement.py` |
