@@ -682,3 +682,4 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F61](bugs/F61-dropped-names-disable-keyspace.md) | Dropped table names disable a keyspace for good | fixed | `DroppedNamesTest` in `tests/unit/catalog/dropped_names_test.cc`, the simulation's scenario `catalog` |
 | [F65](bugs/F65-replacement-leaves-drivers-without-host.md) | `node replace` leaves Python clients without any host | fixed | `RebalanceTest.LastKnownNodeOfARegionStaysUntilDriversKnowItsSuccessor` |
 | [F66](bugs/F66-region-rename-crashes-gocql.md) | `region rename` crashes the gocql applications of the other regions | fixed | `RoleChangeTest.RenamedRegionIsAnnouncedForEachKeyspaceAndKeepsItsFormerName`, `tests/fault/test_region_replacement.py` |
+| [K1603](bugs/K1603-index-definitions-erase-floor.md) | Writing a table's index definitions ends the enforcement of its schema changes | fixed | `RowStoreTest.KeepsFloorBesideIndexDefinitions` |

@@ -45,7 +45,8 @@ void RevisionFloors::add_record(std::string_view partition_key, std::string_view
   const uint64_t floor_revision = read_floor_revision(record);
   const auto object_id = ByteReader(partition_key).read_fixed<uint64_t>();
   if (floor_revision == 0) {
-    revisions_.erase(object_id);
+    // The row's other cells, such as index definitions, are written without its floor.
+    if (RecordReader(record).get_delete_version() != Version{}) revisions_.erase(object_id);
     return;
   }
   uint64_t& revision = revisions_[object_id];

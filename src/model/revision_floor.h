@@ -36,8 +36,8 @@ uint64_t read_floor_revision(std::string_view record);
 // The floors that one event loop knows. A floor states that its revision is published, so it holds for every shard.
 class RevisionFloors {
  public:
-  // Takes the floor in a record of kFloorStore. A record without one is the tombstone of a floor that no request can
-  // meet any more, and removes it.
+  // Takes the floor in a record of kFloorStore. The tombstone of a floor that no request can meet any more
+  // removes it.
   void add_record(std::string_view partition_key, std::string_view record);
 
   // Whether one of `guards`, which belong to a request for `store_name`, is below its object's floor.

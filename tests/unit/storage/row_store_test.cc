@@ -6,6 +6,7 @@
 #include "model/import_state.h"
 #include "model/read_result.h"
 #include "model/revision_floor.h"
+#include "model/secondary_index.h"
 #include "row_store_fixture.h"
 #include "support/memory_store.h"
 
@@ -189,6 +190,15 @@ TEST_F(RowStoreTest, ForgetsFloorWhenItIsDeleted) {
       },
       kFloorStore);
   EXPECT_TRUE(read_pages(*store_, request).ok());
+}
+
+// K1603. A table's index definitions are another cell of its floor's row.
+TEST_F(RowStoreTest, KeepsFloorBesideIndexDefinitions) {
+  ReadRequest request{.store_name = kTestStore};
+  append_revision_guard(request.revision_guards, kTestStore, {.object_id = kTestStore.table_id, .revision = 1});
+  store_->apply_mutation(kTestShard, make_floor_mutation({.object_id = kTestStore.table_id, .revision = 2}));
+  store_->apply_mutation(kTestShard, make_definitions_mutation(kTestStore.table_id, /*revision=*/3, {}));
+  EXPECT_FALSE(read_pages(*store_, request).ok());
 }
 
 TEST_F(RowStoreTest, ManyFencesHoldBeforeAndAfterTheirBackgroundLoad) {
