@@ -50,17 +50,22 @@ class RepeatedAttemptTest : public ScriptedCluster {
     return make_call([&](MutationBuilder& builder) { builder.set_cell(attribute_id, value); }, clustering_key);
   }
 
-  PendingOutcome send_attempt(uint32_t node_id, Call call) {
+  PendingOutcome send_attempt(uint32_t node_id, Call call) { return receive_attempt(node_id, std::move(call))(); }
+
+  // Returns the function that continues the attempt after its wait in the coordinator.
+  std::function<PendingOutcome()> receive_attempt(uint32_t node_id, Call call) {
     coordination::NodeDatabase& database = get_database(node_id);
     const Duration age = get_database(1).get_hardware_time() - call.start.time;
     call.start.arrival_time = database.get_hardware_time();
     call.start.time = call.start.arrival_time - age;
     const clock::AssignedVersion assigned = database.assign_version(call.start, 0).value();
     stamp_mutation(call.mutation, assigned.version);
-    auto outcome = std::make_shared<std::optional<Outcome>>();
-    database.write_mutation(assigned, kShardId, std::move(call.mutation),
-                            [outcome](const replication::WriteResult& result) { *outcome = result.outcome; });
-    return outcome;
+    return [&database, assigned, mutation = std::move(call.mutation)] {
+      auto outcome = std::make_shared<std::optional<Outcome>>();
+      database.write_mutation(assigned, kShardId, mutation,
+                              [outcome](const replication::WriteResult& result) { *outcome = result.outcome; });
+      return outcome;
+    };
   }
 
   Outcome run_attempt(uint32_t node_id, const Call& call) {
@@ -297,16 +302,20 @@ class RetryGateTest : public RepeatedAttemptTest {
  protected:
   static constexpr size_t kCallCount = 900;
 
-  // Sends first attempts to the home replica, which commit after `commit_delay`, and returns their retries.
-  std::vector<Call> run_first_attempts(Duration commit_delay) {
+  // Sends first attempts to the home replica, which commit after `commit_delay`, and returns their retries. They spend
+  // `queue_delay` of that in their coordinator.
+  std::vector<Call> run_first_attempts(Duration commit_delay, Duration queue_delay = {}) {
     std::vector<Call> calls;
-    for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(true);
+    std::vector<std::function<PendingOutcome()>> attempts;
     for (size_t index = 0; index < kCallCount; ++index) {
-      send_attempt(1, calls.emplace_back(make_update("value", 0, fmt::format("row-{}", index))));
+      attempts.push_back(receive_attempt(1, calls.emplace_back(make_update("value", 0, fmt::format("row-{}", index)))));
       calls.back().start.is_retry = true;
       simulator_.run_for(10us);
     }
-    simulator_.run_for(commit_delay);
+    simulator_.run_for(queue_delay);
+    for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(true);
+    for (const auto& continue_attempt : attempts) continue_attempt();
+    simulator_.run_for(commit_delay - queue_delay);
     for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(false);
     simulator_.run_for(std::max<Duration>(300ms - commit_delay, 100ms));
     return calls;
@@ -326,8 +335,13 @@ TEST_F(RetryGateTest, AllRetriesPassWhileWritesAreFast) {
   EXPECT_EQ(run_retries(run_first_attempts(0ms))[Outcome::kSuccess], kCallCount);
 }
 
+// K1541
+TEST_F(RetryGateTest, AllRetriesPassWhileOnlyTheReplicationIsSlow) {
+  EXPECT_EQ(run_retries(run_first_attempts(400ms))[Outcome::kSuccess], kCallCount);
+}
+
 TEST_F(RetryGateTest, OnlyABudgetOfRetriesPassesWhileTheUsualWriteTakesAsLong) {
-  const std::vector<Call> calls = run_first_attempts(400ms);
+  const std::vector<Call> calls = run_first_attempts(400ms, 150ms);
   const uint64_t initial_count = count_logged_entries();
   std::map<Outcome, size_t> counts = run_retries(calls);
   EXPECT_NEAR(counts[Outcome::kSuccess], replication::RetryBudget::kMaxRetryCount, 2);
@@ -344,7 +358,7 @@ TEST_F(RetryGateTest, OnlyABudgetOfRetriesPassesWhileTheUsualWriteTakesAsLong) {
 }
 
 TEST_F(RetryGateTest, LateFirstAttemptPassesWhileRetriesAreRefused) {
-  const std::vector<Call> calls = run_first_attempts(400ms);
+  const std::vector<Call> calls = run_first_attempts(400ms, 150ms);
   ASSERT_GT(run_retries(calls)[Outcome::kOverloaded], 0U);
   Call call = make_update("value", 0, "other-row");
   call.start = calls.back().start;

@@ -9,18 +9,20 @@ namespace tidemark::cql {
 // Decides whether an event loop of a busy node refuses a tenant's retried writes before it decodes them.
 //
 // A retry that its replica, the search queue or the tenant's queue refuses has cost about half a write, and a driver
-// sends two for each slow write. While those stages refuse more retries than they complete, only a sample reaches them.
-// Retries that succeed, as those beside a failed node do, are never throttled. See journal/retry-throttle.md.
+// sends two for each slow write. While those stages refuse over kRefusalsPerCompletion retries for each that they
+// complete, only a sample reaches them. So the retries that one failed node needs pass even beside those that one
+// overloaded replica refuses. See journal/retry-throttle.md.
 class RetryThrottle {
  public:
   // The throttling ends at this time after the last refusal by a later stage.
   static constexpr Duration kBackoffDuration = std::chrono::milliseconds(200);
   // One of this many retries passes, to find out whether they succeed again.
   static constexpr int kSamplePeriod = 32;
-  // The throttling begins once the refusals exceed the completions by this many.
+  static constexpr int kRefusalsPerCompletion = 4;
+  // The throttling begins once the refusals exceed that rate by this many.
   static constexpr int kMaxBalance = 64;
 
-  void record_completion() { balance_ = std::min(balance_ + 1, kMaxBalance); }
+  void record_completion() { balance_ = std::min(balance_ + kRefusalsPerCompletion, kMaxBalance); }
   void record_refusal(MonotonicTime now) {
     balance_ = std::max(balance_ - 1, -kMaxBalance);
     end_time_ = now + kBackoffDuration;

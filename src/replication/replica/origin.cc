@@ -152,7 +152,8 @@ void Origin::commit_entries() {
         context_.commit_latency.add_sample(std::min(latency, kMaxResendTimeout));
       }
       context_.pending_window.record_latency(pending.append_pending_bytes, now - pending.append_time);
-      if (pending.version_time != MonotonicTime{}) context_.retry_gate.record_commit(now - pending.version_time, now);
+      if (pending.version_time != MonotonicTime{})
+        context_.retry_gate.record_commit(pending.append_time - pending.version_time, now - pending.version_time, now);
     }
     remove_pending_bytes(pending.mutation);
     answer_repeated_attempts(pending, is_fenced);

@@ -96,6 +96,12 @@ TEST_F(RetryThrottleTest, RetriesThatMostlySucceedAreNotThrottled) {
   for (int tick = 0; tick < 50; ++tick) ASSERT_EQ(run_retries(1, get_outcome), kRetriesPerTick);
 }
 
+// K1540: a silent node's writes need one retry each, and an overloaded replica refuses two for each of its writes.
+TEST_F(RetryThrottleTest, RetriesBesideASilentNodePassAlthoughMoreAreRefused) {
+  const auto get_outcome = [](size_t index) { return index % 3 == 0 ? Outcome::kSuccess : Outcome::kOverloaded; };
+  for (int tick = 0; tick < 50; ++tick) ASSERT_EQ(run_retries(1, get_outcome), kRetriesPerTick);
+}
+
 TEST_F(RetryThrottleTest, NodeWithSpareCpuTimeThrottlesNothing) {
   is_node_busy_ = false;
   for (int tick = 0; tick < 50; ++tick) ASSERT_EQ(run_refused_retries(1), kRetriesPerTick);
