@@ -19,6 +19,10 @@ struct ByteBudget::Usage {
     if (size_bytes == 0) tenant_bytes.erase(entry);
   }
 
+  void remove_bytes(TenantId tenant_id, size_t size_bytes) {
+    set_tenant_bytes(tenant_id, get_tenant_bytes(tenant_id) - size_bytes);
+  }
+
   size_t limit_bytes = 0;
   // Counts at most limit_bytes for each tenant, so that one large charge does not take the others' shares.
   size_t total_bytes = 0;
@@ -31,11 +35,16 @@ bool ByteBudget::is_exhausted(TenantId tenant_id) const {
   return usage_->get_tenant_bytes(tenant_id) + 2 * usage_->total_bytes > 3 * usage_->limit_bytes;
 }
 
-ByteBudget::Charge ByteBudget::charge_bytes(TenantId tenant_id, size_t size_bytes) {
+void ByteBudget::add_bytes(TenantId tenant_id, size_t size_bytes) {
   usage_->set_tenant_bytes(tenant_id, usage_->get_tenant_bytes(tenant_id) + size_bytes);
-  return {nullptr, [usage = usage_, tenant_id, size_bytes](std::nullptr_t) {
-            usage->set_tenant_bytes(tenant_id, usage->get_tenant_bytes(tenant_id) - size_bytes);
-          }};
+}
+
+void ByteBudget::remove_bytes(TenantId tenant_id, size_t size_bytes) { usage_->remove_bytes(tenant_id, size_bytes); }
+
+ByteBudget::Charge ByteBudget::charge_bytes(TenantId tenant_id, size_t size_bytes) {
+  add_bytes(tenant_id, size_bytes);
+  return {nullptr,
+          [usage = usage_, tenant_id, size_bytes](std::nullptr_t) { usage->remove_bytes(tenant_id, size_bytes); }};
 }
 
 }  // namespace tidemark

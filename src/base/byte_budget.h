@@ -21,6 +21,9 @@ class ByteBudget {
 
   [[nodiscard]] bool is_exhausted(TenantId tenant_id) const;
   [[nodiscard]] Charge charge_bytes(TenantId tenant_id, size_t size_bytes);
+  // For a holder that is too small for a Charge.
+  void add_bytes(TenantId tenant_id, size_t size_bytes);
+  void remove_bytes(TenantId tenant_id, size_t size_bytes);
 
  private:
   struct Usage;

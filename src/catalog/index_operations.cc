@@ -48,9 +48,10 @@ std::vector<std::string> list_definitions(const TableDescriptor& table) {
 }
 
 void publish_definitions(Context& context, const TableDescriptor& table, uint64_t revision, StatusCallback on_done) {
-  write_to_all_shards(context.environment,
-                      make_definitions_mutation(table.table_id(), revision, list_definitions(table)),
-                      std::move(on_done));
+  write_to_all_shards(
+      context.environment,
+      make_definitions_mutation(table.table_id(), revision, list_definitions(table), table.keyspace_id()),
+      std::move(on_done));
 }
 
 // No statement waits for the definitions: a shard without them scans. The catalog's replicas finish the change.

@@ -107,7 +107,7 @@ struct ReadRequest {
 
   // A page ends at the first of these limits, which are nonzero. It may then be short or empty and still have a resume
   // position. `byte_limit` is exceeded by at most one row. `dead_row_limit` bounds the stored rows and partitions
-  // that are examined without yielding a live row.
+  // that are examined without yielding a live row; each 4 KiB of a stored row count as another.
   uint32_t row_limit = kNoRowLimit;
   uint32_t byte_limit = uint32_t{1} << 20;
   uint32_t dead_row_limit = kDeadRowLimit;

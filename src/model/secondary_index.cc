@@ -9,7 +9,8 @@ namespace tidemark {
 // Without its first bit, an id never resembles the tag of a fragment's key.
 IndexId compute_index_id(std::string_view definition) { return XXH3_64bits(definition.data(), definition.size()) >> 1; }
 
-std::string make_definitions_mutation(uint64_t table_id, uint64_t revision, std::span<const std::string> definitions) {
+std::string make_definitions_mutation(uint64_t table_id, uint64_t revision, std::span<const std::string> definitions,
+                                      uint64_t keyspace_id) {
   std::string partition_key;
   append_fixed(partition_key, table_id);
   std::string value;
@@ -17,6 +18,11 @@ std::string make_definitions_mutation(uint64_t table_id, uint64_t revision, std:
   MutationBuilder builder(kFloorStore, partition_key);
   builder.begin_row("");
   builder.set_cell(kIndexDefinitionsId, value);
+  if (keyspace_id != 0) {
+    value.clear();
+    append_fixed(value, keyspace_id);
+    builder.set_cell(kIndexKeyspaceId, value);
+  }
   std::string mutation = builder.finish_mutation();
   stamp_mutation(mutation, {.clock_micros = revision});
   return mutation;

@@ -33,9 +33,12 @@ using IndexCompiler = std::optional<TermEncoder> (*)(std::string_view definition
 
 // The cell of a table's row in kFloorStore that holds its sized definitions.
 inline constexpr AttributeId kIndexDefinitionsId = 1;
+// The cell that holds the id of its keyspace, whose share of the node's indexes they use. Release 0.6 ignores it.
+inline constexpr AttributeId kIndexKeyspaceId = 2;
 
 // Returns the stamped mutation that sets the table's definitions, as of `revision`, in the shard to which it is
 // written.
-std::string make_definitions_mutation(uint64_t table_id, uint64_t revision, std::span<const std::string> definitions);
+std::string make_definitions_mutation(uint64_t table_id, uint64_t revision, std::span<const std::string> definitions,
+                                      uint64_t keyspace_id = 0);
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include <array>
 #include <string>
 
+#include "base/byte_budget.h"
 #include "base/delay_window.h"
 #include "replication/coarse_clock.h"
 #include "replication/compression.h"
@@ -157,7 +158,7 @@ struct HostContext : Environment {
   MonotonicTime last_append_time;
   LatencyEstimate append_interval;
   MonotonicTime far_commit_time;  // When an entry last needed the farther peer for its commit.
-  size_t waiting_read_bytes = 0;
+  ByteBudget waiting_read_budget{options.max_waiting_read_bytes};
   size_t snapshot_count = 0;  // That this loop receives.
   size_t served_snapshot_count = 0;
   bool is_draining = false;

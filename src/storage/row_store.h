@@ -32,10 +32,11 @@ struct RowStoreOptions {
   size_t memory_budget_bytes = size_t{512} << 20;
 
   size_t loop_count = 1;
-  size_t worker_count = 16;  // The most threads of each loop that serve reads that wait for the disk.
+  size_t worker_count = 16;  // The most threads of each loop that serve one tenant's reads from the disk.
 
   // A read of a user's table that has waited this long for a worker returns ResourceExhausted. This bounds the queue,
-  // and the write buffers that it keeps alive, when reads arrive faster than the disk serves them.
+  // and the write buffers that it keeps alive, when reads arrive faster than the disk serves them. So does one that is
+  // still within a large row after twice this time.
   Duration max_read_queue_delay = Duration::max();
 
   // Applied data is flushed at most about this long after a lazy wait_for_flush.

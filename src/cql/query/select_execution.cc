@@ -22,6 +22,8 @@ constexpr size_t kFirstParallelReadCount = 8;
 constexpr size_t kMaxParallelReadCount = 64;
 // A page that may not be empty has to cross a run of absent keys within the driver's timeout.
 constexpr size_t kMaxAbsentKeyReadCount = 512;
+// What a read occupies in its coordinator and its replica. The request's own count covers the first few.
+constexpr size_t kBytesPerParallelRead = 1024;
 // Shared by the reads that run in parallel.
 constexpr size_t kReadBudgetBytes = size_t{4} << 20;
 // Other requests run after the row that takes the work of a task past this.
@@ -228,6 +230,7 @@ class SelectExecution final : public Execution {
     consumed_row_count_ = 0;
     result_bytes_ = 0;
     read_source_count_ = 0;
+    max_parallel_count_ = kFirstParallelReadCount;
     is_page_complete_ = false;
     start_time_ = context_.scheduler.get_time();
     if (!sources_.is_scan() && !get_select().schema->is_virtual && source_index_ < sources_.get_count())
@@ -315,6 +318,11 @@ class SelectExecution final : public Execution {
     const size_t max_count = probes_each_round() || looks_up_all_shards() ? kShardCount : kMaxParallelReadCount;
     count = std::min({count, are_keys_absent ? kMaxAbsentKeyReadCount : max_count, sources_.get_count() - source_index_,
                       1 + kReadBudgetBytes / request_bytes});
+    if (count > max_parallel_count_) {
+      const size_t read_bytes = (count - kFirstParallelReadCount) * kBytesPerParallelRead;
+      if (work_.try_reserve_state(initial_state_bytes_ + read_bytes)) max_parallel_count_ = count;
+      count = max_parallel_count_;
+    }
     if (consumed_count_ == results_.size()) {
       results_.resize(count);
       consumed_count_ = 0;
@@ -669,6 +677,7 @@ class SelectExecution final : public Execution {
   size_t result_bytes_ = 0;  // Of results_.
   size_t max_held_bytes_ = 0;
   size_t initial_state_bytes_ = 0;
+  size_t max_parallel_count_ = 0;             // The number of reads for which the request has reserved memory.
   size_t min_reserved_bytes_ = 0;             // What an earlier attempt has lacked.
   Duration memory_timeout_ = kMemoryTimeout;  // What its waits have left.
   bool lacks_memory_ = false;                 // A result was dropped.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "model/read_request.h"
 #include "replication/lease/lease_keeper.h"
 
 namespace tidemark::replication {
@@ -14,6 +15,12 @@ constexpr Duration kMaxLagForWaiting = std::chrono::milliseconds(500);
 
 constexpr Duration kProbePollInterval = std::chrono::milliseconds(5);
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(300);
+
+TenantId decode_tenant_id(std::string_view request) {
+  if (request.empty()) return {};
+  const absl::StatusOr<ReadRequest> decoded = decode_read_request(request);
+  return decoded.ok() ? select_tenant_id(decoded->tenant_id, decoded->store_name.table_id) : TenantId{};
+}
 
 }  // namespace
 
@@ -51,12 +58,12 @@ void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read, std::opt
   }
   if (check_readiness(reader, read)) return serve_read(reader, read.request, sender_id == context_.node_id);
   const MonotonicTime now = context_.scheduler.get_time();
-  if (context_.waiting_read_bytes > context_.options.max_waiting_read_bytes ||
-      state_.streams.get_lag() > kMaxLagForWaiting) {
+  const TenantId tenant_id = decode_tenant_id(read.request);
+  if (context_.waiting_read_budget.is_exhausted(tenant_id) || state_.streams.get_lag() > kMaxLagForWaiting)
     return send_reply(reader, Outcome::kUnavailable);
-  }
-  context_.waiting_read_bytes += sizeof(WaitingRead) + read.request.size();
-  waiting_reads_.push_back({reader, now + context_.options.request_timeout, read, std::string(read.request)});
+  waiting_reads_.push_back(
+      {reader, now + context_.options.request_timeout, read, std::string(read.request),
+       context_.waiting_read_budget.charge_bytes(tenant_id, sizeof(WaitingRead) + read.request.size())});
   if (due_delay) check_again_after(*due_delay);
   if (reader.floor_time) probe_peers(*reader.floor_time, now);
 }
@@ -81,17 +88,17 @@ bool ReadServer::check_lease(MonotonicTime arrival_time) {
 }
 
 void ReadServer::await_grant(const Reader& reader, const ReadRequestMessage& read, MonotonicTime arrival_time) {
-  if (context_.waiting_read_bytes > context_.options.max_waiting_read_bytes)
-    return send_reply(reader, Outcome::kUnavailable);
-  const size_t size_bytes = sizeof(WaitingRead) + read.request.size();
-  context_.waiting_read_bytes += size_bytes;
+  const TenantId tenant_id = decode_tenant_id(read.request);
+  if (context_.waiting_read_budget.is_exhausted(tenant_id)) return send_reply(reader, Outcome::kUnavailable);
+  ByteBudget::Charge charge =
+      context_.waiting_read_budget.charge_bytes(tenant_id, sizeof(WaitingRead) + read.request.size());
   auto retry = state_.lifetime.guard_callback(
       [this, sender_id = reader.node_id, copy = read, request = std::string(read.request), arrival_time]() mutable {
         copy.request = request;
         handle_read(sender_id, copy, arrival_time);
       });
-  context_.witness_client->await_grant([&context = context_, size_bytes, retry = std::move(retry)]() mutable {
-    context.waiting_read_bytes -= size_bytes;
+  context_.witness_client->await_grant([charge = std::move(charge), retry = std::move(retry)]() mutable {
+    charge = nullptr;
     retry();
   });
 }
@@ -111,7 +118,6 @@ void ReadServer::serve_waiting_reads() {
       if (waiting.reader.floor_time) probe_peers(*waiting.reader.floor_time, now);
       return false;
     }
-    context_.waiting_read_bytes -= sizeof(WaitingRead) + waiting.request.size();
     return true;
   });
 }
@@ -162,17 +168,17 @@ void ReadServer::send_rows_later(const Reader& reader, std::string rows, ClockMi
   const std::optional<ClockMicros> now_micros = context_.read_clock();
   if (now_micros >= version_micros) return send_reply(reader, Outcome::kSuccess, rows);
   const auto timeout_micros = static_cast<ClockMicros>(context_.options.request_timeout / std::chrono::microseconds(1));
+  const TenantId share_id{reader.partition.value_or(0)};  // Only a read that waits before it runs decodes its tenant.
   if (!now_micros || version_micros - *now_micros > timeout_micros ||
-      context_.waiting_read_bytes > context_.options.max_waiting_read_bytes) {
+      context_.waiting_read_budget.is_exhausted(share_id)) {
     return send_reply(reader, Outcome::kUnavailable);
   }
-  const size_t size_bytes = sizeof(WaitingRead) + rows.size();
-  context_.waiting_read_bytes += size_bytes;
+  ByteBudget::Charge charge = context_.waiting_read_budget.charge_bytes(share_id, sizeof(WaitingRead) + rows.size());
   auto retry = state_.lifetime.guard_callback(
       [=, this, rows = std::move(rows)]() mutable { send_rows_later(reader, std::move(rows), version_micros); });
   context_.scheduler.schedule_task(std::chrono::microseconds(version_micros - *now_micros),
-                                   [&context = context_, size_bytes, retry = std::move(retry)]() mutable {
-                                     context.waiting_read_bytes -= size_bytes;
+                                   [charge = std::move(charge), retry = std::move(retry)]() mutable {
+                                     charge = nullptr;
                                      retry();
                                    });
 }

@@ -37,6 +37,7 @@ class ReadServer {
     MonotonicTime deadline;
     ReadRequestMessage read;  // Its `request` is not valid.
     std::string request;
+    ByteBudget::Charge charge;
   };
 
   [[nodiscard]] bool check_lease(MonotonicTime arrival_time);

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "model/read_result.h"
 #include "storage/engine/cached_source.h"
+#include "storage/engine/deadline_source.h"
 #include "storage/engine/engine_source.h"
 #include "storage/engine/pinned_engine_shard.h"
 #include "storage/rows/page_reader.h"
@@ -15,7 +16,9 @@
 namespace tidemark::storage {
 namespace {
 
+// For each tenant.
 constexpr size_t kScanThreadCount = 2;
+constexpr size_t kComputingThreadDivisor = 4;  // Of RowStoreOptions::worker_count.
 
 // A read on the loop takes at most about 200 microseconds.
 constexpr size_t kLoopWorkLimitBytes = size_t{384} * 1024;
@@ -39,8 +42,9 @@ EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler
       row_cache_(engine.get_budget().row_cache_bytes),
       read_snapshots_(scheduler, dead_ranges_),
       channel_(scheduler, std::move(post_task)),
-      read_threads_("store-read", engine.get_options().worker_count),
-      scan_threads_("store-scan", kScanThreadCount),
+      read_threads_("store-read", 1 + (engine.get_options().worker_count - 1) / kComputingThreadDivisor,
+                    engine.get_options().worker_count),
+      scan_threads_("store-scan", kScanThreadCount, kScanThreadCount),
       pipeline_(engine, channel_),
       purge_scheduler_(engine, pipeline_, state_.fences),
       split_scheduler_(engine, pipeline_, purge_scheduler_, channel_),
@@ -85,18 +89,18 @@ bool EngineHandle::is_store_fenced(ShardId shard_id, const StoreName& store_name
 }
 
 template <typename Result, typename Read>
-void EngineHandle::read_on_worker(WorkerPool& threads, ShardId shard_id, const KeyRange& range, Read read,
-                                  Callback<Result> on_done, PermittedDamage permitted_damage,
+void EngineHandle::read_on_worker(ReadThreads& threads, TenantId tenant_id, ShardId shard_id, const KeyRange& range,
+                                  Read read, Callback<Result> on_done, PermittedDamage permitted_damage,
                                   ReadSnapshots::Slot snapshot) {
   const bool has_snapshot = snapshot != nullptr;
-  auto start_read = [this, shard_id, permitted_damage, limits = split_scheduler_.get_limits(), &threads,
+  auto start_read = [this, shard_id, permitted_damage, limits = split_scheduler_.get_limits(), &threads, tenant_id,
                      snapshot = std::move(snapshot), read = std::move(read),
                      on_done = std::move(on_done)](WriteBufferList buffers) mutable {
     if (!snapshot)
       snapshot = std::make_shared<ReadSnapshots::Slot::element_type>(std::in_place, &engine_.get_database());
-    threads.post_task([this, shard_id, permitted_damage, limits, is_scan = &threads == &scan_threads_,
-                       buffers = std::move(buffers), snapshot = std::move(snapshot), read = std::move(read),
-                       on_done = std::move(on_done)]() mutable {
+    threads.post_task(tenant_id, [this, shard_id, permitted_damage, limits, is_scan = &threads == &scan_threads_,
+                                  buffers = std::move(buffers), snapshot = std::move(snapshot), read = std::move(read),
+                                  on_done = std::move(on_done)]() mutable {
       const LargeReadScope large_read_scope(engine_.get_large_read_permits());
       EngineSource base(engine_, (*snapshot)->snapshot());
       base.permit_damage(shard_id, permitted_damage);
@@ -226,19 +230,22 @@ void EngineHandle::read_page_on_worker(ShardId shard_id, ReadRequest request, st
       on_done(std::move(page));
     };
   }
-  WorkerPool& threads = request.partition_key || !lookups.empty() ? read_threads_ : scan_threads_;
+  ReadThreads& threads = request.partition_key || !lookups.empty() ? read_threads_ : scan_threads_;
   const KeyRange range = get_request_range(shard_id, request);
   const Duration max_delay =
       is_system_store(request.store_name) ? Duration::max() : engine_.get_options().max_read_queue_delay;
+  const TenantId tenant_id = select_tenant_id(request.tenant_id, request.store_name.table_id);
   read_on_worker<absl::StatusOr<WorkerPage>>(
-      threads, shard_id, range,
+      threads, tenant_id, shard_id, range,
       [shard_id, request = std::move(request), dead_ranges = std::move(dead_ranges), max_delay,
        lookups = std::move(lookups),
        queue_time = std::chrono::steady_clock::now()](RecordSource& source) mutable -> absl::StatusOr<WorkerPage> {
         if (std::chrono::steady_clock::now() - queue_time > max_delay) {
           return absl::ResourceExhaustedError("the read waited longer than max_read_queue_delay");
         }
-        SkippingSource skipping_source(source, dead_ranges);
+        DeadlineSource deadline_source(
+            source, max_delay == Duration::max() ? MonotonicTime::max() : queue_time + 2 * max_delay);
+        SkippingSource skipping_source(deadline_source, dead_ranges);
         if (lookups.empty()) return read_tracked_page(skipping_source, shard_id, request);
         TIDEMARK_ASSIGN_OR_RETURN(std::string rows, read_indexed_page(skipping_source, shard_id, request, lookups));
         return WorkerPage{.rows = std::move(rows), .lookups = std::move(lookups)};
@@ -279,7 +286,7 @@ void EngineHandle::export_chunk(ShardId shard_id, ChunkRequest request,
                                 Callback<absl::StatusOr<SnapshotChunk>> on_done) {
   const PermittedDamage permitted_damage = get_permitted_damage(request);
   read_on_worker(
-      scan_threads_, shard_id, get_shard_range(shard_id),
+      scan_threads_, TenantId{}, shard_id, get_shard_range(shard_id),
       [shard_id, request = std::move(request)](RecordSource& source) {
         return encode_chunk(source, shard_id, request);
       },
@@ -305,7 +312,7 @@ void EngineHandle::finish_import(ShardId shard_id, absl::Status status, Callback
 
 void EngineHandle::list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) {
   read_on_worker(
-      scan_threads_, shard_id, get_shard_range(shard_id),
+      scan_threads_, TenantId{}, shard_id, get_shard_range(shard_id),
       [shard_id](RecordSource& source) { return list_user_stores(source, shard_id); }, std::move(on_done));
 }
 
@@ -323,7 +330,7 @@ void EngineHandle::pin_shard(ShardId shard_id, Callback<std::unique_ptr<PinnedSh
 void EngineHandle::compute_digest(ShardId shard_id, DigestRequest request,
                                   Callback<absl::StatusOr<DigestResult>> on_done) {
   read_on_worker(
-      scan_threads_, shard_id, get_shard_range(shard_id),
+      scan_threads_, TenantId{}, shard_id, get_shard_range(shard_id),
       [shard_id, request = std::move(request)](RecordSource& source) {
         return compute_live_digest(source, shard_id, request);
       },

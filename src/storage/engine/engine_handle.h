@@ -11,6 +11,7 @@
 #include "storage/engine/kept_file_reader.h"
 #include "storage/engine/purge_scheduler.h"
 #include "storage/engine/read_snapshots.h"
+#include "storage/engine/read_threads.h"
 #include "storage/engine/row_cache.h"
 #include "storage/engine/split_scheduler.h"
 #include "storage/engine/tombstone_filter.h"
@@ -87,8 +88,8 @@ class EngineHandle final : public MergingStore {
   // Runs `read`, which takes a RecordSource and returns Result, on one of `threads`. The source has `snapshot` or, if
   // that is null, the current state of `range`.
   template <typename Result, typename Read>
-  void read_on_worker(WorkerPool& threads, ShardId shard_id, const KeyRange& range, Read read, Callback<Result> on_done,
-                      PermittedDamage permitted_damage = PermittedDamage::kNone,
+  void read_on_worker(ReadThreads& threads, TenantId tenant_id, ShardId shard_id, const KeyRange& range, Read read,
+                      Callback<Result> on_done, PermittedDamage permitted_damage = PermittedDamage::kNone,
                       ReadSnapshots::Slot snapshot = nullptr);
 
   [[nodiscard]] DamageReport get_damage() const override;
@@ -121,8 +122,8 @@ class EngineHandle final : public MergingStore {
   KeptFileReader kept_file_reader_{engine_.get_damage_registry().get_directory()};  // Used by one scan at a time.
   std::mutex kept_file_mutex_;  // Guards kept_file_reader_, and orders the merges of its results.
   LoopChannel channel_;
-  WorkerPool read_threads_;
-  WorkerPool scan_threads_;  // Separate, so that scans do not delay partition reads.
+  ReadThreads read_threads_;
+  ReadThreads scan_threads_;  // Separate, so that scans do not delay partition reads.
   WritePipeline pipeline_;
   PurgeScheduler purge_scheduler_;
   SplitScheduler split_scheduler_;

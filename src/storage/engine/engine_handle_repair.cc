@@ -21,7 +21,7 @@ void EngineHandle::invalidate_caches(ShardId shard_id) {
 }
 
 void EngineHandle::restore_readable_records(const std::vector<KeyRange>& ranges, Task on_done) {
-  scan_threads_.post_task([this, ranges = ranges, on_done = std::move(on_done)]() mutable {
+  scan_threads_.post_task(TenantId{}, [this, ranges = ranges, on_done = std::move(on_done)]() mutable {
     const std::scoped_lock lock(kept_file_mutex_);
     std::map<ShardId, BlockEntries> shard_records;
     for (BlockEntry& record : kept_file_reader_.read_new_records(ranges))

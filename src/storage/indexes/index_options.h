@@ -14,7 +14,7 @@ struct IndexOptions {
   uint64_t min_sweep_change_count = 4096;
   // The memory for the entries of one mutation or chunk. An index whose entries exceed it is built again.
   size_t max_write_entry_bytes = size_t{16} << 20;
-  // Of one loop, counted once for each shard. Further indexes get no entries.
+  // Of one loop, counted once for each shard. Further indexes get no entries. One keyspace gets two thirds.
   size_t max_index_count = SIZE_MAX;
 };
 

@@ -135,8 +135,14 @@ std::vector<IndexSet::IndexState*> IndexSet::apply_definitions(ShardId shard_id,
   Cell cell;
   const bool has_definitions = reader.read_cell(cell) && cell.attribute_id == kIndexDefinitionsId;
   if (!has_definitions) cell = {.version = reader.get_delete_version()};
-  if ((!has_definitions || index_count_ >= options_.max_index_count) && !tables.contains(table_id)) return {};
-  Table& table = tables[table_id];
+  if (!tables.contains(table_id)) {
+    Cell keyspace_cell;
+    const bool has_keyspace = reader.read_cell(keyspace_cell) && keyspace_cell.attribute_id == kIndexKeyspaceId;
+    const TenantId tenant_id{has_keyspace ? ByteReader(keyspace_cell.value).read_fixed<uint64_t>() : table_id};
+    if (!has_definitions || index_budget_.is_exhausted(tenant_id)) return {};
+    tables[table_id].tenant_id = tenant_id;
+  }
+  Table& table = tables.at(table_id);
   if (cell.version <= table.version) return {};
   is_unindexed_.reset(to_underlying(shard_id));
   table.version = cell.version;
@@ -146,19 +152,21 @@ std::vector<IndexSet::IndexState*> IndexSet::apply_definitions(ShardId shard_id,
     const std::string_view definition = value.read_sized();
     definitions.emplace(compute_index_id(definition), definition);
   }
-  index_count_ -= std::erase_if(table.indexes, [&](const IndexState& state) {
+  const size_t dropped_count = std::erase_if(table.indexes, [&](const IndexState& state) {
     const bool is_dropped = definitions.erase(state.index.index_id) == 0;
     if (is_dropped) remove_index_keys(state.index);
     return is_dropped;
   });
+  index_budget_.remove_bytes(table.tenant_id, dropped_count * kShardIndexBytes);
   std::vector<IndexState*> added;
   table.indexes.reserve(table.indexes.size() + definitions.size());
   for (const auto& [index_id, definition] : definitions) {
-    if (index_count_ + added.size() >= options_.max_index_count) break;
-    if (std::shared_ptr<const TermEncoder> encoder = compile_definition(definition))
-      added.push_back(&table.indexes.emplace_back(IndexState{{shard_id, table_id, index_id, std::move(encoder)}}));
+    if (index_budget_.is_exhausted(table.tenant_id)) break;
+    std::shared_ptr<const TermEncoder> encoder = compile_definition(definition);
+    if (encoder == nullptr) continue;
+    added.push_back(&table.indexes.emplace_back(IndexState{{shard_id, table_id, index_id, std::move(encoder)}}));
+    index_budget_.add_bytes(table.tenant_id, kShardIndexBytes);
   }
-  index_count_ += added.size();
   if (!has_definitions) tables.erase(table_id);  // The table was dropped.
   return added;
 }
@@ -224,7 +232,8 @@ void IndexSet::handle_reclaimed_store(ShardId shard_id, const StoreName& store_n
 
 void IndexSet::handle_cleared_shard(ShardId shard_id) {
   if (stored_ != nullptr) (*stored_)[to_underlying(shard_id)] = {};
-  for (const auto& [table_id, table] : shards_[to_underlying(shard_id)].tables) index_count_ -= table.indexes.size();
+  for (const auto& [table_id, table] : shards_[to_underlying(shard_id)].tables)
+    index_budget_.remove_bytes(table.tenant_id, table.indexes.size() * kShardIndexBytes);
   shards_[to_underlying(shard_id)] = {};
   is_unindexed_.reset(to_underlying(shard_id));
   std::erase_if(passes_, [shard_id](const auto& entry) { return std::get<ShardId>(entry.first) == shard_id; });

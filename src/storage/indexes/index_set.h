@@ -79,6 +79,7 @@ class IndexSet {
   };
   struct Table {
     Version version;  // Of its definitions.
+    TenantId tenant_id{};
     std::vector<IndexState> indexes;
   };
   struct Shard {
@@ -128,7 +129,8 @@ class IndexSet {
   bool is_step_pending_ = false;
   size_t write_entry_bytes_ = 0;
   size_t write_record_bytes_ = 0;
-  size_t index_count_ = 0;  // Over all shards.
+  // Over all shards. The tenants together get 1.5 times this limit.
+  ByteBudget index_budget_{std::min<size_t>(options_.max_index_count, UINT32_MAX) * kShardIndexBytes * 2 / 3};
 };
 
 }  // namespace tidemark::storage

@@ -14,6 +14,9 @@
 namespace tidemark::storage {
 namespace {
 
+// Visiting this much of a record counts as a dead row, so that a selection of small cells from large rows ends too.
+constexpr size_t kBytesPerDeadRow = 4096;
+
 // Whether a read at any time finds the row dead. Its record must not be split.
 bool is_deleted(const StoredRow& row) {
   RecordReader reader(row.record);
@@ -111,7 +114,7 @@ class PageReader {
 
   absl::Status read_clustering_range(const ClusteringRange& range) {
     const auto visit_row = [this](std::string_view key, std::string_view record) {
-      if (is_partition_full() || !begin_record(key)) return false;
+      if (is_partition_full() || !begin_record(key, record)) return false;
       status_ = read_row(key, record);
       return status_.ok();
     };
@@ -164,7 +167,7 @@ class PageReader {
     }
     const bool starts_partition = parsed->partition_prefix != partition_prefix_;
     if (starts_partition) finish_partition();
-    if (!begin_record(key)) return false;
+    if (!begin_record(key, record)) return false;
     if (starts_partition) begin_partition(*parsed);
     if (parsed->kind != RecordKind::kRow) {
       load_partition_record(parsed->kind, record);
@@ -205,13 +208,15 @@ class PageReader {
   [[nodiscard]] bool is_partition_full() const { return partition_row_count_ >= request_.partition_row_limit; }
 
   // Returns false if the page ends before the record at `key`.
-  bool begin_record(std::string_view key) {
+  bool begin_record(std::string_view key, std::string_view record) {
     const uint32_t row_count = writer_.get_row_count();
     const size_t extra_count = extra_row_count_ != nullptr && row_count + dead_row_count_ > 0 ? *extra_row_count_ : 0;
     has_more_records_ = row_count >= request_.row_limit || dead_row_count_ + extra_count >= request_.dead_row_limit ||
                         (row_count > 0 && std::max(writer_.get_size_bytes(), scanned_bytes_) >= request_.byte_limit);
-    if (!has_more_records_) last_key_.assign(key);
-    return !has_more_records_;
+    if (has_more_records_) return false;
+    last_key_.assign(key);
+    dead_row_count_ += record.size() / kBytesPerDeadRow;
+    return true;
   }
 
   absl::Status read_row(std::string_view key, std::string_view record) {

@@ -113,6 +113,30 @@ TEST_F(AmplifiedWriteTest, EachIndexEntryOfAWriteCounts) {
   EXPECT_LE(count_started_mutations(text), kLimits.max_running_bytes / (100 * kKeyBytes));
 }
 
+// K1542
+TEST_F(AdmissionControlTest, EachParallelReadOfAQueryCounts) {
+  constexpr size_t kQueryCount = 300;
+  std::string body = encode_query_body("SELECT count(*) FROM heavy.items");
+  body[body.size() - 2] = static_cast<char>(Consistency::kQuorum);
+  database.read_delay = 100ms;
+  for (size_t index = 0; index < kQueryCount; ++index)
+    heavy_->receive_bytes(encode_request(static_cast<StreamId>(index), Opcode::kQuery, body));
+  size_t result_count = 0;
+  for (int round = 0; round < 200 && result_count < kQueryCount; ++round) {
+    const size_t initial_count = database.read_count;
+    cluster.run_for(100ms);
+    const size_t read_count = database.read_count - initial_count;
+    // The running requests, the budget for their state, and its fallback.
+    ASSERT_LE(read_count, 3 * kLimits.max_running_bytes / 1024 + 8 * kQueryCount);
+    for (size_t index = 0; index < read_count; ++index) database.run_task();
+    for (const TestFrame& frame : take_frames(*heavy_)) {
+      ASSERT_EQ(frame.opcode, Opcode::kResult) << frame.body;
+      ++result_count;
+    }
+  }
+  EXPECT_EQ(result_count, kQueryCount);
+}
+
 TEST_F(AdmissionControlTest, TimeoutsShrinkTheWriteWindowAndFastWritesRestoreIt) {
   start_large_writes(16);
   cluster.run_for(2s);

@@ -5,8 +5,10 @@
 #include <rocksdb/merge_operator.h>
 
 #include "model/read_result.h"
+#include "model/resume_position.h"
 #include "row_store_fixture.h"
 #include "storage/engine/buffered_source.h"
+#include "storage/engine/deadline_source.h"
 #include "storage/engine/engine_file_system.h"
 #include "storage/engine/engine_options.h"
 #include "storage/rows/page_reader.h"
@@ -105,6 +107,51 @@ TEST_F(ReadCostTest, ScalesOfDecimalKeyAreFoundWithoutVisitingExpiredCells) {
   EXPECT_LT(count_visited_bytes(request_), kMaxVisitedBytes);
   request_.reads_newest_prefix = true;
   test::expect_open_bug("K285", count_visited_bytes(request_) < kMaxVisitedBytes);
+}
+
+TEST_F(ReadCostTest, ReadOfOneRowEndsAtItsDeadline) {
+  write_large_row();
+  ReadRequest request = request_;
+  request.reads_newest_prefix = true;
+  const auto shard =
+      wait_for_result<std::unique_ptr<PinnedShard>>([&](auto on_done) { store_->pin_shard(kTestShard, on_done); });
+  for (const MonotonicTime deadline : {MonotonicTime::min(), MonotonicTime::max()}) {
+    const absl::Status status = shard->read_records([&](RecordSource& base) {
+      DeadlineSource source(base, deadline);
+      return read_page(source, kTestShard, request).status();
+    });
+    EXPECT_EQ(status.code(),
+              deadline == MonotonicTime::max() ? absl::StatusCode::kOk : absl::StatusCode::kResourceExhausted);
+  }
+}
+
+// K1543
+TEST_F(ReadCostTest, PageOfSmallCellsFromLargeRowsEnds) {
+  for (int index = 0; index < 100; ++index) write_row("p", fmt::format("{:03}", index), 1, std::string(40'000, 'v'));
+  request_.cell_ranges = {make_value_range(kCollectionId)};
+  request_.dead_row_limit = 100;
+  EXPECT_EQ(read_pages(*store_, request_).value().size(), 100);
+  EXPECT_GE(page_count_, 8);
+}
+
+// F51, K284 and K285, for a partition and for a scan.
+TEST_F(ReadCostTest, ReadOfAnotherTenantPassesABacklog) {
+  constexpr size_t kHeavyReadCount = 400;
+  for (int index = 0; index < 5000; ++index) write_row("p", fmt::format("{:04}", index), 1, "v");
+  for (ReadRequest request : {ReadRequest{kTestStore, "p"}, ReadRequest{kTestStore}}) {
+    std::vector<TenantId> finished_ids;
+    for (size_t index = 0; index <= kHeavyReadCount; ++index) {
+      request.tenant_id = TenantId{index < kHeavyReadCount ? 1U : 2U};
+      request.resume_position = encode_resume_position({0, "p", RecordKind::kRow, "0000"});  // Not for the loop.
+      store_->read_rows(kTestShard, encode_read_request(request),
+                        [&, id = request.tenant_id](const absl::StatusOr<std::string>& rows) {
+                          EXPECT_EQ(rows.status(), absl::OkStatus());
+                          finished_ids.push_back(id);
+                        });
+    }
+    loop_.run_until([&] { return finished_ids.size() > kHeavyReadCount; });
+    EXPECT_LT(std::ranges::find(finished_ids, TenantId{2}) - finished_ids.begin(), kHeavyReadCount * 3 / 4);
+  }
 }
 
 // K259: each of these is small enough for an event loop, but their merge is not.

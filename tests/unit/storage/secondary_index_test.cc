@@ -332,6 +332,21 @@ TEST_F(SecondaryIndexTest, IndexBeyondTheLimitIsScanned) {
   EXPECT_THAT(look_up(*store_, 'a'), ElementsAre("p/c 1=a"));
 }
 
+// L19. The heavy keyspace's tables come first, at their definition and at a restart.
+TEST_F(SecondaryIndexTest, KeyspaceWithTooManyIndexesLeavesRoomForAnother) {
+  constexpr uint64_t kHeavyTableCount = 40;
+  options_.indexes.max_index_count = kHeavyTableCount / 2;
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  const std::array definitions{make_definition(kValueId)};
+  for (uint64_t index = 1; index <= kHeavyTableCount; ++index)
+    apply_mutation(make_definitions_mutation(kTestStore.table_id - index, 1, definitions, /*keyspace_id=*/1));
+  apply_mutation(make_definitions_mutation(kTestStore.table_id, 1, definitions, /*keyspace_id=*/2));
+  wait_until_built(kValueId);
+  flush_stores();
+  crash_and_replay();
+  EXPECT_TRUE(is_built(*store_, kValueId));
+}
+
 // Counts a fetch by key as kFetchCost scanned records.
 class CostSource final : public RecordSource {
  public:
