@@ -288,8 +288,8 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K281](bugs/K281-truncate-lets-insert-undo-delete.md) | An insert that waits for a TRUNCATE undoes a later delete | fixed | `tests/regression/truncation/test_delete_during_truncate.py` |
 | [K282](bugs/K282-acceptance-skips-kept-file-of-peer.md) | `repair --accept-loss` discards a block that has just become readable on a peer | fixed | `tests/regression/damage/test_loss_acceptance.py::test_acceptance_keeps_block_that_has_just_become_readable_on_peer` |
 | [K283](bugs/K283-restart-pins-log.md) | After a restart, a pending entry keeps the whole log again | fixed | `tests/regression/durability/test_log_cap_with_pending_entry.py::test_log_is_released_beside_pending_entry` |
-| [K284](bugs/K284-list-slice-scans-prefix.md) | Reads near the end of a long list time out | open, not reached | `tests/unit/storage/read_cost_test.cc` |
-| [K285](bugs/K285-decimal-key-scans-large-cells.md) | Selecting the decimal key of a row with large cells still times out | open, tried without success | `tests/unit/storage/read_cost_test.cc` |
+| [K284](bugs/K284-list-slice-scans-prefix.md) | Reads near the end of a long list time out | partly fixed | `tests/unit/storage/read_cost_test.cc` |
+| [K285](bugs/K285-decimal-key-scans-large-cells.md) | Selecting the decimal key of a row with large cells still times out | partly fixed | `tests/unit/storage/read_cost_test.cc` |
 | [K286](bugs/K286-many-definition-copies.md) | A few hundred altered types still exceed the memory limit during `recover` | fixed | `tests/regression/recovery/test_many_definition_copies.py` |
 | [K287](bugs/K287-field-addition-after-recreation.md) | After a table's re-creation, `ALTER TYPE ... ADD` breaks its prepared statements | impossible | `tests/regression/prepared_statements/test_reprepare_after_recreation.py` |
 | [K288](bugs/K288-lost-time-server-epoch.md) | After a node returns with a lost time server epoch, the time servers never change again | fixed | `tests/regression/time_servers/test_lost_time_server_epoch.py` |
@@ -683,3 +683,9 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F65](bugs/F65-replacement-leaves-drivers-without-host.md) | `node replace` leaves Python clients without any host | fixed | `RebalanceTest.LastKnownNodeOfARegionStaysUntilDriversKnowItsSuccessor` |
 | [F66](bugs/F66-region-rename-crashes-gocql.md) | `region rename` crashes the gocql applications of the other regions | fixed | `RoleChangeTest.RenamedRegionIsAnnouncedForEachKeyspaceAndKeepsItsFormerName`, `tests/fault/test_region_replacement.py` |
 | [K1603](bugs/K1603-index-definitions-erase-floor.md) | Writing a table's index definitions ends the enforcement of its schema changes | fixed | `RowStoreTest.KeepsFloorBesideIndexDefinitions` |
+| [F51](bugs/F51-index-polls-fail-other-tenants.md) | Polling an indexed status column times out, and fails other tenants' reads | fixed | `ReadCostTest.ReadOfAnotherTenantPassesABacklog`, `LookupCostTest`, `FairTaskQueueTest` |
+| [K1540](bugs/K1540-throttle-refuses-useful-retries.md) | The retry throttle refuses the retries that a silent node needs | fixed | `RetryThrottleTest.RetriesBesideASilentNodePassAlthoughMoreAreRefused` |
+| [K1541](bugs/K1541-slow-replica-refuses-retries.md) | Beside a slow replica, retries get `Overloaded` although the cluster has spare capacity | fixed | `RetryGateTest.AllRetriesPassWhileOnlyTheReplicationIsSlow` |
+| [K1542](bugs/K1542-parallel-reads-exceed-memory-limit.md) | Queries of all shards take nodes past their memory limit, and fail other tenants | fixed | `AdmissionControlTest.EachParallelReadOfAQueryCounts` |
+| [K1543](bugs/K1543-page-visits-unbounded-bytes.md) | A read of small cells from large rows has no bound | fixed | `ReadCostTest.PageOfSmallCellsFromLargeRowsEnds` |
+| [K1544](bugs/K1544-one-tenant-uses-all-indexes.md) | One tenant can use up a node's limit on indexes | fixed | `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother` |

@@ -45,6 +45,7 @@ Two smaller changes were not measured apart: refused retries no longer prolong s
 without a slot is refused as a frame. On a hot shard, 12,000 to 44,000 of those per second had become requests.
 
 **The cost:** a tenant with one slow home replica and one silent node loses useful retries with the useless ones, while its coordinator is busy.
+[K1540](bugs/K1540-throttle-refuses-useful-retries.md) therefore raised the threshold to four refusals for each completion; the figures here are from before that.
 
 ## Recovery
 

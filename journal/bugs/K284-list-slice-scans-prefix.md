@@ -1,9 +1,9 @@
 # K284: Reads near the end of a long list time out
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** a model tester of the fixes for large rows
 - **Test:** `tests/unit/storage/read_cost_test.cc`
-- **Known issue:** A read of a list element or slice beyond about 4 million elements can time out, and concurrent ones delay other tenants. Use a map or clustering rows for such data.
+- **Known issue:** A read of a list element or slice beyond about 4 million elements can time out, as can concurrent ones of a shorter list. Use a map or clustering rows for such data.
 
 ## Symptom
 
@@ -26,6 +26,11 @@ runs, while none of 21,696 reads of `l[5]` did. The other tenant's reads failed 
 
 Counting skipped elements toward the limit of 917,504 cells would refuse indexes that are readable today, such as 999,999. Skipping them
 without a scan needs stored element counts, which expiry and tombstones invalidate. Neither was implemented.
+
+## Other tenants
+
+Each tenant now has [a share of the read threads](../tenant-shares.md#threads), and a read of one row ends after 2 s. Beside 192 concurrent reads of index 1,999,999, none of 1,605 requests of another tenant failed, and none of 2,781 beside such scans.
+Nearly all of the large reads still failed.
 
 ## Test
 

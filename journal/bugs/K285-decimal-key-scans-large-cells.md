@@ -1,9 +1,9 @@
 # K285: Selecting the decimal key of a row with large cells still times out
 
-- **State:** open, tried without success
+- **State:** partly fixed
 - **Found by:** a model tester of the fixes for large rows
 - **Test:** `tests/unit/storage/read_cost_test.cc`
-- **Known issue:** Concurrent reads of a `decimal` clustering column of a row with over 100 MB of large cells time out, and can fail other tenants' reads. Select the other columns.
+- **Known issue:** Concurrent reads of a `decimal` clustering column of a row with over 100 MB of large cells time out. Select the other columns.
 
 ## Symptom
 
@@ -28,6 +28,11 @@ Expired cells are not counted either. After 2 million set elements had expired, 
 The scan was refused once its bytes exceeded four times the row's limit. In the test, 47 of 64 reads still got `Overloaded`, and single reads
 that succeed today would get `Invalid`. A much lower bound would refuse the rows of 32 MB that the fix of K117 made readable. The change
 was undone.
+
+## Other tenants
+
+Each tenant now has [a share of the read threads](../tenant-shares.md#threads), and a read of one row ends after 2 s. Beside 192 concurrent reads of a row of 120 MB, none of 3,164 requests of another tenant failed.
+Nearly all of the large reads still failed.
 
 ## Test
 
