@@ -119,13 +119,13 @@ TEST_F(AdmissionControlTest, EachParallelReadOfAQueryCounts) {
   std::string body = encode_query_body("SELECT count(*) FROM heavy.items");
   body[body.size() - 2] = static_cast<char>(Consistency::kQuorum);
   database.read_delay = 100ms;
+  size_t answered_read_count = database.read_count;
   for (size_t index = 0; index < kQueryCount; ++index)
     heavy_->receive_bytes(encode_request(static_cast<StreamId>(index), Opcode::kQuery, body));
   size_t result_count = 0;
   for (int round = 0; round < 200 && result_count < kQueryCount; ++round) {
-    const size_t initial_count = database.read_count;
     cluster.run_for(100ms);
-    const size_t read_count = database.read_count - initial_count;
+    const size_t read_count = database.read_count - std::exchange(answered_read_count, database.read_count);
     // The running requests, the budget for their state, and its fallback.
     ASSERT_LE(read_count, 3 * kLimits.max_running_bytes / 1024 + 8 * kQueryCount);
     for (size_t index = 0; index < read_count; ++index) database.run_task();
