@@ -35,6 +35,7 @@ struct ReplicaStatus {
   bool is_receiving_snapshot = false;
   ClockMicros purge_horizon = 0;
   ClockMicros closed_micros = 0;  // Every write with a version up to this one is applied. At least purge_horizon.
+  ClockMicros provisional_closed_micros = 0;  // The same until the next recovery; see ProvisionalClosure.
   // By region: that replica is not known to have merged this one's forks, whose records no vector describes.
   std::array<bool, kReplicaCount> may_peer_lack_forks{};
   // The nodes that may hold acknowledged writes without which `tidemark recover` has continued the shard.

@@ -188,12 +188,34 @@ TEST_F(AbsentReplicaTest, IntentThatOnlyAbsentOriginHoldsNeverTakesEffect) {
 
 TEST_F(AbsentReplicaTest, PendingIntentOfPresentOriginHoldsClosedTimestamps) {
   cluster_.network.drops_appends_from = NodeId{1};
+  const ClockMicros version_micros = read_clock();
   send_intent(1);
   ASSERT_EQ(write_value(2, "other-key", "new").outcome, Outcome::kSuccess);
-  simulator_.run_for(35s);
+  // Longer than two closing steps, and shorter than the peers wait for a stalled origin.
+  simulator_.run_for(22s);
+  for (const uint32_t node_id : {1, 2, 3}) EXPECT_LE(get_status(node_id).closed_micros, version_micros);
   cluster_.network.drops_appends_from = {};
   simulator_.run_for(35s);
   EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, "new");
+}
+
+TEST_F(AbsentReplicaTest, PendingIntentOfStalledOriginNeverTakesEffect) {
+  cluster_.network.drops_appends_from = NodeId{1};
+  send_intent(1);
+  const ClockMicros version_micros = read_clock();
+  ASSERT_EQ(write_value(2, "other-key", "new").outcome, Outcome::kSuccess);
+  simulator_.run_for(25s);
+  ASSERT_TRUE(wait_until_closed({2, 3}, version_micros));
+  cluster_.network.drops_appends_from = {};
+  simulator_.run_for(35s);
+  check_convergence(cluster_);
+  EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, std::nullopt);
+  const auto intents =
+      get_copy_access(simulator_, get_node(1)).await_result<absl::StatusOr<std::string>>([&](auto on_done) {
+        get_node(1).get_boot()->store->read_rows(
+            kShardId, encode_read_request(batch::make_intent_scan(0, read_clock())), std::move(on_done));
+      });
+  EXPECT_THAT(batch::decode_intents(kShardId, intents.value()), testing::Optional(testing::IsEmpty()));
 }
 
 // The parameter is the milliseconds from the replication of the intents to the crash of their origin.

@@ -37,6 +37,12 @@ absl::StatusOr<replication::ReplicaStatus> get_comparable_status(const ScrubEnvi
   return status;
 }
 
+// It suffices for an archive, whose series end with the next ScrubReply.recovery_number.
+ClockMicros get_provisional_closed_micros(const ScrubEnvironment& environment, ShardId shard_id) {
+  const std::optional<replication::ReplicaStatus> status = environment.find_replica_status(shard_id);
+  return status ? status->provisional_closed_micros : 0;
+}
+
 std::string make_first_user_key(ShardId shard_id) {
   return storage::make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
 }
@@ -95,7 +101,8 @@ void ScrubService::handle_call(replication::LocalReplica& replica, NodeId /*call
                                Callback<std::string> reply) {
   ScrubRequest request;
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
-  if (replica.get_closed_micros() < request.min_closed_micros()) {
+  if (replica.get_closed_micros() < request.min_closed_micros() &&
+      get_provisional_closed_micros(environment_, replica.get_shard_id()) < request.min_closed_micros()) {
     replica.request_closed_timestamp();
     ScrubReply refusal = make_error_reply(absl::OutOfRangeError("the closed timestamp is too low"));
     refusal.set_is_not_closed(true);

@@ -18,17 +18,20 @@ void AbsenceMonitor::check_peers() {
   const MonotonicTime now = context_.scheduler.get_time();
   for (const RegionIndex region : get_other_regions(context_.region)) {
     record_contact(region, now);
+    if (!is_closure_behind(region)) closing_times_[region] = now;
     // The copy that `tidemark recover` has left out may still be merged, with writes of any version.
     if (state_.peers.get_holder(region).disk_id == kVacantDiskId) continue;
     const RegionIndex partner_region = get_third_region(region, context_.region);
     const Peer& partner = state_.peers[partner_region];
-    if (now - contacts_[region]->voting_time < context_.options.closed_timestamp_lag / 2 ||
-        !state_.is_peer_voting(partner_region) || partner.voting_peers[region]) {
-      continue;
-    }
+    const Duration timeout = context_.options.closed_timestamp_lag / 2;
+    const bool is_absent = now - contacts_[region]->voting_time >= timeout && !partner.voting_peers[region];
+    const bool is_stalled = now - closing_times_[region] >= timeout + state_.get_status_timeout();
+    if ((!is_absent && !is_stalled) || !state_.is_peer_voting(partner_region)) continue;
     const std::optional<ClockMicros> now_micros = context_.read_clock();
     if (!now_micros) continue;
     sealer_.close_stream(region, *now_micros);
+    if (!is_absent) continue;
+    sealer_.commit_tail(region, *now_micros);
     state_.evictable_peers[region] = is_evictable(region, now);
     // A status that has waited for a paused process may be older than this replica's own eviction.
     const bool is_report_recent = partner.clock_micros + to_micros(state_.get_status_timeout()) > *now_micros;
@@ -48,6 +51,18 @@ void AbsenceMonitor::record_contact(RegionIndex region, MonotonicTime now) {
   if (!starts_again && !is_heard && !state_.peers.get_holder(region).is_vacant()) return;
   contact = {starts_again ? now : contact->voting_time, now, context_.log.get_end_position(),
              state_.seals.get_settled_term(region)};
+}
+
+// The closable times of healthy replicas differ by up to one step, which is the lag. A peer's stream that the others
+// have closed still counts as behind while its own closable time is, so that later steps need no timeout.
+bool AbsenceMonitor::is_closure_behind(RegionIndex region) const {
+  if (!state_.lifecycle.is_active() || !state_.is_peer_voting(region)) return false;
+  ClockMicros peer_micros = state_.peers[region].closable_micros;
+  if (!state_.streams.is_behind(region))
+    peer_micros = std::min(peer_micros, state_.streams[region].get_closed_micros());
+  const Peer& partner = state_.peers[get_third_region(region, context_.region)];
+  return std::min(state_.streams.get_closable_micros(), partner.closable_micros) >
+         peer_micros + to_micros(context_.options.closed_timestamp_lag * 3 / 2 + context_.options.status_interval);
 }
 
 bool AbsenceMonitor::is_evictable(RegionIndex region, MonotonicTime now) const {

@@ -11,9 +11,9 @@ namespace tidemark::replication {
 
 // Keeps a shard's closed timestamps and purging going while one peer is absent. Needs format 5.
 //
-// While neither of the other two hears that the peer votes, they close its stream with seals. Once it has been silent
-// for more than Options::log_cap_bytes of log, they evict it: a vacant holder of the next generation replaces it, and
-// they purge without it. Its copy is then outdated.
+// While neither of the other two hears that the peer votes, or while it votes but stalls the closed timestamps, they
+// close its stream with seals. Once it has been silent for more than Options::log_cap_bytes of log, they evict it: a
+// vacant holder of the next generation replaces it, and they purge without it. Its copy is then outdated.
 class AbsenceMonitor {
  public:
   AbsenceMonitor(ReplicaState& state, Sealer& sealer, PeerTracker& peer_tracker)
@@ -32,6 +32,7 @@ class AbsenceMonitor {
   };
 
   void record_contact(RegionIndex region, MonotonicTime now);
+  [[nodiscard]] bool is_closure_behind(RegionIndex region) const;
   [[nodiscard]] bool is_evictable(RegionIndex region, MonotonicTime now) const;
   void evict_peer(RegionIndex region);
 
@@ -40,6 +41,7 @@ class AbsenceMonitor {
   Sealer& sealer_;
   PeerTracker& peer_tracker_;
   std::array<std::optional<Contact>, kReplicaCount> contacts_;  // By region.
+  std::array<MonotonicTime, kReplicaCount> closing_times_{};    // By region: when is_closure_behind was last false.
 };
 
 }  // namespace tidemark::replication

@@ -134,6 +134,7 @@ void LogWriter::complete_batch(LogPosition position, std::string data) {
 }
 
 void LogWriter::call_when_durable(Task task) {
+  if (open_batch_.completions.empty() && submitted_batches_.empty()) return task();
   (open_batch_.completions.empty() ? submitted_batches_.back() : open_batch_).final_tasks.push_back(std::move(task));
 }
 

@@ -106,7 +106,7 @@ class LogWriter {
   // The records that `append_records` appends survive a crash together or not at all.
   void append_atomically(absl::FunctionRef<void()> append_records);
 
-  // Calls `task` after the completion of the last appended record, which must not have run yet.
+  // Calls `task` after the completion of the last appended record, or at once if that has run.
   void call_when_durable(Task task);
 
   // Every record of this loop before the returned position has completed.

@@ -58,11 +58,14 @@ void Origin::update_closable_time(ClockMicros now_micros) {
         std::min(limit_micros, context_.intent_source->get_closure_limit(pending.mutation).value_or(limit_micros));
   }
   state_.streams.begin_intent_search();
-  context_.intent_source->find_closure_limit(state_.shard_id, first_micros, std::max(first_micros, limit_micros),
-                                             state_.lifetime.guard_callback([this](ClockMicros closable_micros) {
-                                               is_searching_intents_ = false;
-                                               state_.streams.finish_intent_search(closable_micros);
-                                             }));
+  // The search then sees the decisions accepted so far, and a status with its result lists the entries as logged.
+  context_.log_writer.call_when_durable(state_.lifetime.guard_callback([this, first_micros, limit_micros] {
+    context_.intent_source->find_closure_limit(state_.shard_id, first_micros, std::max(first_micros, limit_micros),
+                                               state_.lifetime.guard_callback([this](ClockMicros closable_micros) {
+                                                 is_searching_intents_ = false;
+                                                 state_.streams.finish_intent_search(closable_micros);
+                                               }));
+  }));
 }
 
 }  // namespace tidemark::replication

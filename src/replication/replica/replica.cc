@@ -252,13 +252,14 @@ void Replica::handle_tick() {
   snapshot_receiver_.check_timeouts();
   origin_.publish_closed_timestamp();
   absence_monitor_.check_peers();
+  provisional_closure_.advance_timestamp();
   tail_recovery_.send_offers();
   peer_tracker_.broadcast_status();
   handle_progress();
 }
 
 void Replica::write_local(std::string_view mutation, Task on_done) {
-  if (!state_.lifecycle.is_running()) return;
+  if (!state_.lifecycle.is_running() || provisional_closure_.is_late_ballot(mutation)) return;
   state_.streams.record_local_write(mutation);
   context_.log_writer.append_record(
       RecordType::kLocal, state_.shard_id, LocalRecord{mutation},
@@ -321,6 +322,7 @@ std::optional<ReplicaStatus> Replica::get_status() const {
       .is_receiving_snapshot = state_.snapshot_demand.has_request(),
       .purge_horizon = state_.get_purge_horizon(),
       .closed_micros = std::max(state_.get_closed_micros(), state_.streams.get_flushed_closed_micros()),
+      .provisional_closed_micros = provisional_closure_.get_closed_micros(),
       .may_peer_lack_forks = may_peer_lack_forks,
       .fenced_node_ids = std::move(fenced_node_ids)};
 }

@@ -8,6 +8,7 @@
 #include "replication/replica/follower.h"
 #include "replication/replica/origin.h"
 #include "replication/replica/phase_controller.h"
+#include "replication/replica/provisional_closure.h"
 #include "replication/replica/read_server.h"
 #include "replication/replica/replica_state.h"
 #include "replication/replica/sealer.h"
@@ -87,6 +88,7 @@ class Replica {
   PeerTracker peer_tracker_{state_, origin_};
   Sealer sealer_{state_, origin_, tail_recovery_, peer_tracker_};
   AbsenceMonitor absence_monitor_{state_, sealer_, peer_tracker_};
+  ProvisionalClosure provisional_closure_{state_};
   PhaseController phase_controller_{state_, origin_, peer_tracker_,
                                     [this](std::string_view reason) { start_removal(reason); }};
   std::function<void()> request_transfers_;

@@ -38,12 +38,16 @@ void Sealer::seal_stream(RegionIndex region, ClockMicros version_micros, Callbac
   answer_requests(region);
 }
 
+// Strong reads wait for an unconfirmed entry, and no offer of it passes a tail fence.
+void Sealer::commit_tail(RegionIndex stream, ClockMicros now_micros) {
+  if (state_.streams.get_unconfirmed_entries(stream).get_last_sequence() > progress_[stream].seal.final_sequence)
+    request_attempt(stream, now_micros);
+}
+
 void Sealer::close_stream(RegionIndex stream, ClockMicros now_micros) {
   const SealRecord& seal = progress_[stream].seal;
   const ClockMicros closed_micros = std::max(state_.streams[stream].get_closed_micros(), seal.closed_micros);
-  // Strong reads wait for an unconfirmed entry, and no offer of it passes a tail fence.
-  const bool has_open_tail = state_.streams.get_unconfirmed_entries(stream).get_last_sequence() > seal.final_sequence;
-  if (has_open_tail || state_.streams.get_closable_micros() > std::max(closed_micros, seal.term) ||
+  if (state_.streams.get_closable_micros() > std::max(closed_micros, seal.term) ||
       get_closable_micros(stream) > closed_micros) {
     request_attempt(stream, now_micros);
   }
@@ -233,6 +237,7 @@ void Sealer::answer_requests(RegionIndex stream) {
 
 // An abandoned attempt proves that its term is no seal. It comes with the acceptance of every lower term that is one.
 void Sealer::adopt_term() {
+  if (is_adopting_term_) return;  // Otherwise a record for each seal would wait for a full disk.
   const RegionIndex own_region = context_.region;
   SealRecord reported;
   Sequence replicated = 0;
@@ -249,7 +254,11 @@ void Sealer::adopt_term() {
   std::optional<Sequence> final_sequence;
   // A peer holds a later entry only if log damage has taken this replica's earlier adoption of the term.
   if (reported.accepted_term > previous_term) final_sequence = std::max(reported.final_sequence, replicated);
-  origin_.adopt_term(reported, final_sequence, [this] { peer_tracker_.broadcast_status(); });
+  is_adopting_term_ = context_.is_disk_overloaded();
+  origin_.adopt_term(reported, final_sequence, [this] {
+    is_adopting_term_ = false;
+    peer_tracker_.broadcast_status();
+  });
 }
 
 }  // namespace tidemark::replication

@@ -35,9 +35,10 @@ class Sealer {
   // cannot seal. May call `on_done` inside the call.
   void seal_stream(RegionIndex region, ClockMicros version_micros, Callback<std::optional<Sequence>> on_done);
 
-  // Starts a seal of that stream up to `now_micros` if one is needed to commit its tail or to raise its closed
-  // timestamp. Closing takes two: the first settles the intents in the stream, and the second closes it as far as they
-  // and both peers' own permit.
+  // Starts a seal of that stream up to `now_micros` if one is needed to commit its tail.
+  void commit_tail(RegionIndex stream, ClockMicros now_micros);
+  // The same if one is needed to raise its closed timestamp. Closing takes two: the first settles the intents in the
+  // stream, and the second closes it as far as they and both peers' own permit.
   void close_stream(RegionIndex stream, ClockMicros now_micros);
 
   // Call after each status, before the phase can change.
@@ -85,6 +86,7 @@ class Sealer {
   TailRecovery& tail_recovery_;
   PeerTracker& peer_tracker_;
   std::array<Progress, kReplicaCount> progress_;  // By stream.
+  bool is_adopting_term_ = false;                 // On an overloaded disk.
 };
 
 }  // namespace tidemark::replication

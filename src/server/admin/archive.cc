@@ -16,19 +16,30 @@ namespace tidemark::server {
 namespace {
 
 constexpr size_t kReplyBytes = size_t{2} << 20;
-// After this time, the command should try another replica.
+// After the first time, the command should try another replica if one has closed, and after the second in any case.
+constexpr ClockMicros kUsualClosureLagMicros = 22'000'000;
 constexpr ClockMicros kMaxClosureLagMicros = 40'000'000;
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 
-// An idle shard resumes closing only once each of its replicas has been asked.
-void request_closure(const LoopHandles& handles, ShardId shard_id, ClockMicros closed_micros) {
+// An idle shard resumes closing only once each of its replicas has been asked. The result tells whether one has closed.
+std::future<bool> request_closure(const LoopHandles& handles, ShardId shard_id, ClockMicros closed_micros) {
   catalog::CatalogRequest request;
   request.set_required_closed_micros(closed_micros);
-  handles.loop.run_task_and_wait([&] {
+  return start_on_loop<bool>(handles.loop, [&router = handles.router, shard_id,
+                                            payload = request.SerializeAsString()](Callback<bool> on_done) {
+    struct Survey {
+      Callback<bool> on_done;
+      size_t open_count = kReplicaCount;
+    };
+    const auto survey = std::make_shared<Survey>(Survey{std::move(on_done)});
     for (RegionIndex region = 0; region < kReplicaCount; ++region) {
-      handles.router.call_replica(
-          shard_id, {region, replication::ServiceId::kCatalog, request.SerializeAsString(), kRequestTimeout},
-          [](const absl::StatusOr<replication::CallReply>& /*reply*/) {});
+      router.call_replica(shard_id, {region, replication::ServiceId::kCatalog, payload, kRequestTimeout},
+                          [survey](const absl::StatusOr<replication::CallReply>& reply) {
+                            if (survey->open_count == 0) return;
+                            const bool is_closed = reply.ok() && !reply->payload.empty();
+                            survey->open_count = is_closed ? 0 : survey->open_count - 1;
+                            if (survey->open_count == 0) survey->on_done(is_closed);
+                          });
     }
   });
 }
@@ -44,6 +55,7 @@ absl::StatusOr<backup::ArchiveReadReply> read_closed_records(const NodeHandles& 
   if (member == nullptr) return absl::UnavailableError("the node is no member");
   const MonotonicTime end_time = std::chrono::steady_clock::now() + backup::kBlockDuration;
   backup::ArchiveReadReply reply;
+  std::future<bool> is_closed_elsewhere;
   for (size_t size_bytes = 0; std::cmp_less(reply.finished_range_count(), request.ranges_size()) &&
                               size_bytes < kReplyBytes && std::chrono::steady_clock::now() < end_time;) {
     const auto& range = request.ranges(static_cast<int>(reply.finished_range_count()));
@@ -57,7 +69,7 @@ absl::StatusOr<backup::ArchiveReadReply> read_closed_records(const NodeHandles& 
                          std::move(on_done));
     });
     if (absl::IsOutOfRange(exported.status())) {
-      request_closure(handles, shard_id, request.min_closed_micros());
+      is_closed_elsewhere = request_closure(handles, shard_id, request.min_closed_micros());
       reply.set_is_waiting(true);
       break;
     }
@@ -72,11 +84,13 @@ absl::StatusOr<backup::ArchiveReadReply> read_closed_records(const NodeHandles& 
     reply.set_finished_range_count(reply.finished_range_count() + (is_finished ? 1 : 0));
   }
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
-  if (reply.is_waiting() && now_micros > request.min_closed_micros() + kMaxClosureLagMicros)
+  if (reply.is_waiting() && now_micros > request.min_closed_micros() + kUsualClosureLagMicros &&
+      (now_micros > request.min_closed_micros() + kMaxClosureLagMicros || is_closed_elsewhere.get())) {
     return absl::UnavailableError(fmt::format(
         "the closed timestamp of shard {} does not advance. If `tidemark recover` has left out a node, start "
         "it and recover again, or remove it",
         request.shard()));
+  }
   reply.set_clock_micros(now_micros);
   return reply;
 }
