@@ -40,6 +40,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [The replication log](replication-log.md)
 - [An entry goes to all three replicas at once, and any two syncs commit it](parallel-writes.md)
 - [Two replicas seal the stream of the third](stream-seals.md)
+- [Any two replicas close a timestamp](closing-with-two-replicas.md)
 - [Purging tombstones and expired rows](tombstone-purging.md)
 - [Catch-up from backlogs](catch-up-backlogs.md)
 - [Rebuilding at the speed of the disk or the network](snapshot-speed.md)

@@ -492,7 +492,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K978](bugs/K978-restored-ledger-undercounts.md) | A node with a restored disk does not count its next requests | reverted with its feature | None |
 | [K979](bugs/K979-size-from-one-sample.md) | `stored_bytes` is wrong by a factor of 70 for data that compresses unevenly | reverted with its feature | None |
 | [K1000](bugs/K1000-feed-orders-simultaneous-list-elements.md) | The change feed can misorder list elements of one microsecond | reverted with its feature | None |
-| [K976](bugs/K976-absent-node-stalls-archive.md) | Archives and feeds stall after a recovery with an absent node | open | None |
+| [K976](bugs/K976-absent-node-stalls-archive.md) | Archives and feeds stall after a recovery with an absent node (F38) | fixed | `tests/regression/backup/test_archive_after_recovery.py` |
 | [K871](bugs/K871-regional-read-trusts-visible-vector.md) | A regional read accepts rows that precede an acknowledged write | fixed | `simulation_membership_seeds`, and a planted bug |
 | [K1001](bugs/K1001-refused-repetition-keeps-reservation.md) | A finished batch keeps its reservation if its repetition is refused | fixed | `simulation_cql_order_seeds` |
 | [K1002](bugs/K1002-restore-takes-a-later-type.md) | A restore gives a dropped table a later type of the same name | fixed | `tests/integration/test_archive.py::test_restore_reproduces_every_state`, which showed it in some runs; `KeyspaceTest.TypeDropFinishesAnAbandonedTableDropInAKeyspaceWithHistory` |
@@ -689,3 +689,5 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1542](bugs/K1542-parallel-reads-exceed-memory-limit.md) | Queries of all shards take nodes past their memory limit, and fail other tenants | fixed | `AdmissionControlTest.EachParallelReadOfAQueryCounts` |
 | [K1543](bugs/K1543-page-visits-unbounded-bytes.md) | A read of small cells from large rows has no bound | fixed | `ReadCostTest.PageOfSmallCellsFromLargeRowsEnds` |
 | [K1544](bugs/K1544-one-tenant-uses-all-indexes.md) | One tenant can use up a node's limit on indexes | fixed | `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother` |
+| [F37](bugs/F37-full-disk-stops-archive.md) | One node's full disk stops the archive of all keyspaces | fixed | `TwoReplicaClosureTest.FullDiskDoesNotStopClosedTimestamps` |
+| [K1520](bugs/K1520-incomplete-batch-beside-left-out-node.md) | An incomplete logged batch stalls the archive beside a node that `recover` left out | open | `IncompleteBatchTest.HoldsProvisionalTimestamp` |
