@@ -1,14 +1,13 @@
 """Runs `tidemark upgrade roll` on a local cluster."""
 
 import json
-import os
 import re
 import shlex
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any
 
-from support.cluster import BINARY, LocalCluster, Node
+from support.cluster import BINARY, LocalCluster
 from support.list_appender import append_in_background
 from support.load_generator import start_load
 from support.releases import NEW_RELEASE, check_logs, get_old_binary
@@ -63,30 +62,17 @@ def check_load_failures(load_report: dict[str, Any]) -> None:
     assert failure_count <= MAX_FAILURE_SHARE * (phase["writes"]["count"] + phase["reads"]["count"]), phase["failures"]
 
 
-def list_previous_release_hosts(nodes: list[Node]) -> set[str]:
-    """Returns the CQL addresses of the `nodes` whose process `pid` still exists, and runs the binary of release 0.5."""
-    old_path = os.path.realpath(get_old_binary())
-    hosts = set()
-    for node in nodes:
-        with suppress(FileNotFoundError, ProcessLookupError):  # The roll has just stopped the node.
-            if os.readlink(f"/proc/{node.pid}/exe") == old_path:
-                hosts.add(node.cql_host)
-    return hosts
-
-
 @contextmanager
 def expect_no_failed_request(cluster: LocalCluster) -> Iterator[None]:
     """Runs a verified load and the stock driver's list appends in every region, and checks them and the replicas.
 
-    Both send client timestamps. One append per writer may get no answer from a coordinator that has yet to be upgraded
-    from release 0.5 (K271). That needs a stopping replica of 0.5 too, so no append may fail during a rollback.
+    Both send client timestamps.
     """
-    initial_nodes = cluster.read_status()
     # At default settings a driver uses only the region of its contact point.
     sessions = [cluster.connect(contact_points=[node.cql_host]) for node in cluster.nodes[:3]]
     with (
         start_load(cluster, rate=300, allow_failures=True) as load,
-        append_in_background(sessions, lambda: list_previous_release_hosts(initial_nodes)),
+        append_in_background(sessions),
     ):
         yield
         load_report = load.finish_load()
