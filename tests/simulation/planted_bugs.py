@@ -7,6 +7,7 @@ command and linked in front of the real libraries, so neither the source tree no
 import argparse
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -1342,20 +1343,31 @@ def find_failed_test(bug: PlantedBug, tests: ScriptedTests, build_directory: Pat
     return next((line for line in result.stdout.splitlines() if line.startswith("[  FAILED  ]")), None)
 
 
+def find_failed_seed(executable_path: Path, scenario: str, seeds: range) -> tuple[int, str] | None:
+    """Returns a seed with a violation or a failed check, and the first line of its report."""
+    options = f"--scenario {scenario} --first-seed {seeds.start} --seed-count {len(seeds)} --max-failures 1"
+    result = subprocess.run([executable_path, *options.split()], capture_output=True, text=True, check=False)
+    if violation := re.match(r"(violation.*)[\s\S]*?replay: .*--first-seed (\d+)", result.stdout):
+        return int(violation[2]), violation[1]
+    # A Violation that is thrown inside a coroutine aborts the process.
+    abort = re.search(r"(.*(?:check failed|simulation::Violation).*)[\s\S]*?seed (\d+) aborted", result.stderr)
+    return (int(abort[2]), abort[1]) if abort else None
+
+
 def find_violation(bug: PlantedBug, build_directory: Path) -> str | None:
-    """Returns the first violation that the simulation reports with `bug` planted."""
+    """Returns a violation of a seed that fails with `bug` planted, and passes without it."""
     if isinstance(bug.scenario, ScriptedTests):
         return find_failed_test(bug, bug.scenario, build_directory)
+    target = "tests/simulation/simulate"
     with tempfile.TemporaryDirectory() as output_directory:
-        executable_path = build_mutant(bug, build_directory, Path(output_directory), "tests/simulation/simulate")
-        options = f"--scenario {bug.scenario} --first-seed 1 --seed-count {MAX_SEED_COUNT} --max-failures 1"
-        result = subprocess.run([executable_path, *options.split()], capture_output=True, text=True, check=False)
-    # A Violation that is thrown inside a coroutine aborts the process.
-    has_aborted = "check failed" in result.stderr or "simulation::Violation" in result.stderr
-    if not result.stdout.startswith("violation") and not has_aborted:
-        return None
-    lines = (result.stdout + result.stderr).splitlines()
-    return " ".join([lines[0], *[line.strip() for line in lines if "replay:" in line][:1]])
+        mutant_path = build_mutant(bug, build_directory, Path(output_directory), target)
+        seeds = range(1, MAX_SEED_COUNT + 1)
+        while failure := find_failed_seed(mutant_path, bug.scenario, seeds):
+            seed, report = failure
+            if find_failed_seed(build_directory / target, bug.scenario, range(seed, seed + 1)) is None:
+                return f"{report} (--scenario {bug.scenario} --first-seed {seed})"
+            seeds = range(seed + 1, seeds.stop)
+    return None
 
 
 def main() -> int:
