@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "simulation/fault_history.h"
 #include "simulation/node.h"
 
 namespace tidemark::simulation {
@@ -50,6 +51,7 @@ class Cluster {
   Network network;
   Assignments assignments;
   std::vector<std::unique_ptr<Node>> nodes;
+  FaultHistory fault_history;  // Of FaultInjector and SlowFaultInjector.
 
  private:
   void spread_record();

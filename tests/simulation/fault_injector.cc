@@ -129,11 +129,22 @@ void FaultInjector::undo_later(Task undo) {
 
 void FaultInjector::record_fault(const std::string& kind, const Node& node) {
   simulator_.record_event(kind, fmt::format("node {}", to_underlying(node.get_id())));
+  cluster_.fault_history.record_impairment(simulator_.get_time(), node.get_id());
+}
+
+void FaultInjector::record_crash(const Node& node) {
+  cluster_.fault_history.record_crash(simulator_.get_time(), node.get_id());
+}
+
+void FaultInjector::record_network_fault() {
+  for (const auto& node : cluster_.nodes)
+    cluster_.fault_history.record_impairment(simulator_.get_time(), node->get_id());
 }
 
 void FaultInjector::crash_node() {
   Node& node = cluster_.draw_node();
   record_fault("crash", node);
+  record_crash(node);
   node.crash_node(simulator_.draw_chance(0.7));
   undo_later([&node] { node.start_node(); });
 }
@@ -141,6 +152,7 @@ void FaultInjector::crash_node() {
 void FaultInjector::reboot_node() {
   Node& node = cluster_.draw_node();
   record_fault("reboot", node);
+  record_crash(node);
   node.shut_down_node();
   // The token must not vouch for this copy after the next boot.
   if (node.get_id() != damaged_node_id_ && simulator_.draw_chance(0.5)) disk_copies_[node.get_id()] = node.copy_disk();
@@ -150,6 +162,7 @@ void FaultInjector::reboot_node() {
 void FaultInjector::crash_all_nodes() {
   simulator_.record_event("power loss everywhere");
   for (const auto& node : cluster_.nodes) {
+    record_crash(*node);
     node->crash_node(true);
     undo_later([&node] { node->start_node(); });
   }
@@ -191,12 +204,15 @@ void FaultInjector::block_link() {
   const NodeId sender_id = cluster_.draw_node().get_id();
   const NodeId recipient_id = cluster_.draw_node().get_id();
   simulator_.record_event("block link", fmt::format("{} to {}", to_underlying(sender_id), to_underlying(recipient_id)));
+  for (const NodeId node_id : {sender_id, recipient_id})
+    cluster_.fault_history.record_impairment(simulator_.get_time(), node_id);
   cluster_.network.set_blocked(sender_id, recipient_id, true);
   undo_later([=, this] { cluster_.network.set_blocked(sender_id, recipient_id, false); });
 }
 
 void FaultInjector::reset_links() {
   simulator_.record_event("reset links");
+  record_network_fault();
   for (const auto& sender : cluster_.nodes) {
     for (const auto& recipient : cluster_.nodes) {
       if (sender == recipient || simulator_.draw_chance(0.5)) continue;
@@ -207,6 +223,7 @@ void FaultInjector::reset_links() {
 
 void FaultInjector::degrade_network() {
   simulator_.record_event("degrade network");
+  record_network_fault();
   const auto draw_probability = [this] { return 0.01 * static_cast<double>(simulator_.draw_index(15)); };
   cluster_.network.faults = {draw_probability(), draw_probability(),
                              simulator_.draw_chance(0.3) ? seconds(10) : milliseconds(100)};
@@ -234,6 +251,7 @@ void FaultInjector::fail_sync() {
   Node& node = cluster_.draw_node();
   if (node.get_boot() == nullptr) return;
   record_fault("fail sync", node);
+  record_crash(node);
   node.get_files().fail_next_sync();
   undo_later([this] { restart_nodes(); });
 }
@@ -241,15 +259,17 @@ void FaultInjector::fail_sync() {
 void FaultInjector::step_wall_clock() {
   // A cold start takes its time from the wall clocks, so a majority of them stays right.
   Node& node = *cluster_.nodes.front();
-  record_fault("step wall clock", node);
+  simulator_.record_event("step wall clock", fmt::format("node {}", to_underlying(node.get_id())));
   const Duration max_error = simulator_.draw_chance(0.5) ? Duration(std::chrono::hours(1)) : milliseconds(200);
   node.wall_clock_error = simulator_.draw_duration(-max_error, max_error);
+  cluster_.fault_history.record_wall_clock_step(simulator_.get_time(), node.wall_clock_error);
 }
 
 bool FaultInjector::begin_disk_loss(Node& node, const std::string& kind) {
   if (damaged_node_id_ && (is_damage_latent_ || !cluster_.is_fully_replicated())) return false;
   damaged_node_id_ = node.get_id();
   record_fault(kind, node);
+  record_crash(node);
   node.crash_node(simulator_.draw_chance(0.7));
   return true;
 }
@@ -301,6 +321,7 @@ void FaultInjector::recover_without_node() {
   Node& node = cluster_.draw_node();
   if (!begin_disk_loss(node, "give up node")) return;
   Node& restarted_node = cluster_.draw_node();
+  record_crash(restarted_node);
   restarted_node.crash_node(true);
   restarted_node.start_node();
   simulator_.run_for(simulator_.draw_duration({}, seconds(3)));

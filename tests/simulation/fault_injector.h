@@ -58,6 +58,8 @@ class FaultInjector {
   bool begin_disk_loss(Node& node, const std::string& kind);
   void undo_later(Task undo);
   void record_fault(const std::string& kind, const Node& node);
+  void record_crash(const Node& node);
+  void record_network_fault();
 
   Cluster& cluster_;
   Simulator& simulator_;

@@ -24,6 +24,7 @@ SlowFaultInjector::~SlowFaultInjector() {
 void SlowFaultInjector::inject_next_fault() {
   const NodeId node_id = cluster_.draw_node().get_id();
   const std::string details = fmt::format("node {}", to_underlying(node_id));
+  cluster_.fault_history.record_impairment(simulator_.get_time(), node_id);
   if (simulator_.draw_chance(0.5)) {
     simulator_.record_event("slow disk", details);
     slow_down_disk(cluster_, node_id, simulator_.draw_duration(20ms, 600ms));

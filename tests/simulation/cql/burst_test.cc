@@ -1,4 +1,4 @@
-// K133. One client writes one row through three nodes, which have no fault and never stall.
+// K133. One client writes one row through three nodes, which have no fault other than a pause.
 #include "simulation/cql/scripted_calls.h"
 
 namespace tidemark::simulation::application {
@@ -14,13 +14,28 @@ class BurstTest : public ScriptedCalls, public testing::WithParamInterface<uint6
 
   void SetUp() override { start_cluster({200us, 200us, 200us}); }
 
+  void start_insert(int value) {
+    start_call(value % 3, fmt::format("INSERT INTO {} (k, c, a) VALUES ({}, 0, {})", table_name_, key_, value));
+    simulator_.run_for(simulator_.draw_duration(10us, 200us));
+  }
+
+  // Returns -1 unless the read succeeds with one value.
+  int read_final_value() {
+    const Call& read = start_call(0, fmt::format("SELECT a FROM {} WHERE k = {}", table_name_, key_));
+    wait_for_calls();
+    for (int value = 0; value < kWriteCount && read.find_result() != nullptr; ++value) {
+      if (read.find_result()->rows == std::vector<ResultRow>{{{"a", {value}}}}) return value;
+    }
+    ADD_FAILURE() << read.describe_call();
+    return -1;
+  }
+
   // Holds back the requests to node 1 for `stall_duration`, three times. The last write goes to node 3, and so
   // overtakes them. Returns the number of refusals.
   int run_burst(Duration stall_duration) {
     for (int value = 0; value < kWriteCount; ++value) {
       if (value % 2000 == 1900) client_.find_connection(NodeId{1})->stall_connection(stall_duration, true);
-      start_call(value % 3, fmt::format("INSERT INTO {} (k, c, a) VALUES ({}, 0, {})", table_name_, key_, value));
-      simulator_.run_for(simulator_.draw_duration(10us, 200us));
+      start_insert(value);
     }
     wait_for_calls();
     int refusal_count = 0;
@@ -35,10 +50,7 @@ class BurstTest : public ScriptedCalls, public testing::WithParamInterface<uint6
       EXPECT_THAT(call.describe_call(),
                   testing::ContainsRegex("WriteTimeout.*conflicts with a newer write.*not executed"));
     }
-    const Call& read = start_call(0, fmt::format("SELECT a FROM {} WHERE k = {}", table_name_, key_));
-    wait_for_calls();
-    const std::vector<ResultRow> expected_rows{{{"a", {last_acknowledged_value}}}};
-    EXPECT_TRUE(read.find_result() != nullptr && read.find_result()->rows == expected_rows) << read.describe_call();
+    EXPECT_EQ(read_final_value(), last_acknowledged_value);
     return refusal_count;
   }
 };
@@ -48,6 +60,27 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BurstTest, testing::Values(1, 2, 3));
 TEST_P(BurstTest, TimelyWritesAllSucceed) { EXPECT_EQ(run_burst(0ms), 0); }
 
 TEST_P(BurstTest, WritesThatTheClientStallsAreAtWorstRefusedAsLate) { EXPECT_GT(run_burst(100ms), 0); }
+
+// A pause fails only the calls of its node. The last call goes to node 3, so the final value is certain.
+TEST_P(BurstTest, PausedNodeFailsOnlyItsOwnWritesAndUndoesNone) {
+  Node& paused_node = *cluster_.nodes[GetParam() % 2];
+  for (int value = 0; value < kWriteCount; ++value) {
+    if (value == kWriteCount / 2) {
+      paused_node.set_paused(true);
+      simulator_.schedule_event(700ms + GetParam() * 500ms, [&paused_node] { paused_node.set_paused(false); });
+    }
+    start_insert(value);
+  }
+  wait_for_calls();
+  size_t failure_count = 0;
+  for (const Call& call : calls_) {
+    if (call.find_result() != nullptr) continue;
+    ++failure_count;
+    ASSERT_EQ(call.attempts.front().node_id, paused_node.get_id()) << call.describe_call();
+  }
+  EXPECT_GT(failure_count, 0);
+  EXPECT_EQ(read_final_value(), kWriteCount - 1);
+}
 
 }  // namespace
 }  // namespace tidemark::simulation::application

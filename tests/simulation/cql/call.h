@@ -19,6 +19,7 @@ struct Attempt {
   Duration send_time{};
   Duration response_time = kNever;
   std::optional<Response> response;
+  bool is_connection_lost = false;
 };
 
 // The record of one request of the application, with all attempts that the driver made. Times are simulated real times.
@@ -43,7 +44,7 @@ struct Call {
   size_t client_index = 0;
   Duration clock_error{};  // The timestamp minus start_time.
   // How far the cluster time was certainly behind a correct client's clock at start_time, as after a restart of all
-  // time servers. Requests without a timestamp are dated by the cluster time.
+  // time servers. Requests without a timestamp are dated by the cluster time. At most what the injected faults explain.
   Duration cluster_clock_lag{};
   Duration start_time{};
   Duration end_time = kNever;

@@ -95,6 +95,7 @@ void Client::send_attempt(const CallPointer& running, const std::shared_ptr<Conn
       running->call.attempts[index].response = decode_response(*message, columns);
       running->call.attempts[index].response_time = simulator_.get_time();
     }
+    running->call.attempts[index].is_connection_lost = !message;
     handle_response(running, index, connection);
   };
   ++running->pending_count;

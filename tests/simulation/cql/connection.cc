@@ -34,6 +34,12 @@ void Connection::close_connection() {
 void Connection::stall_connection(Duration duration, bool stalls_requests) {
   Duration& arrival_time = stalls_requests ? last_request_time_ : last_response_time_;
   arrival_time = std::max(arrival_time, simulator_.get_time() + duration);
+  stall_periods_.emplace_back(simulator_.get_time(), arrival_time);
+}
+
+bool Connection::was_stalled(Duration start_time, Duration end_time) const {
+  return std::ranges::any_of(
+      stall_periods_, [&](const auto& period) { return period.first <= end_time && start_time <= period.second; });
 }
 
 size_t Connection::send_message(const Message& message, Handler on_response) {

@@ -25,6 +25,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   [[nodiscard]] bool is_ready() const { return is_logged_in_ && !is_closed_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  // Whether a stall overlapped the period from `start_time` to `end_time`.
+  [[nodiscard]] bool was_stalled(Duration start_time, Duration end_time) const;
 
   const NodeId node_id;
   // The keyspace of the unqualified names in a request that is sent now, or empty if it is not certain.
@@ -42,6 +44,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::weak_ptr<ServerSocket> socket_;
   Duration last_request_time_{};
   Duration last_response_time_{};
+  std::vector<std::pair<Duration, Duration>> stall_periods_;
   std::string output_;
   std::map<cql::StreamId, Handler> handlers_;
   size_t message_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "clock/request_start.h"
+#include "simulation/cql/connection.h"
 
 namespace tidemark::simulation::application {
 namespace {
@@ -14,6 +15,21 @@ using cql::ErrorCode;
 constexpr Duration kFailedCallDuration = 3s;
 // A timestamp is timely up to an age of 40 ms, of which the client's connection can take 20 ms.
 constexpr Duration kMaxHarmlessLag = 20ms;
+
+// A lost connection fails its attempt. A stalled one delays it, and the requests behind it.
+bool has_connection_fault(const Call& call) {
+  return std::ranges::any_of(call.attempts, [&call](const Attempt& attempt) {
+    return attempt.is_connection_lost || attempt.connection->was_stalled(attempt.send_time, call.end_time);
+  });
+}
+
+// The fault of one node fails only the calls that the node coordinates (DRIVER.2).
+bool has_node_fault(const Call& call, const Promises& promises) {
+  const std::set<NodeId> node_ids = promises.list_impaired_nodes(call);
+  return node_ids.size() > 1 || std::ranges::any_of(call.attempts, [&node_ids](const Attempt& attempt) {
+           return node_ids.contains(attempt.node_id);
+         });
+}
 
 bool overlaps_call(const Call& call, const Call& other) {
   Duration end_time = other.end_time;
@@ -65,7 +81,8 @@ bool are_parts_contending(const Record& record, const Record::Part& part, const 
   if (part.partition != other_part.partition) return false;
   if (!part.operation.edits.empty() && (may_outrank(record.call, other.call) || may_outrank(other.call, record.call)))
     return true;
-  const bool may_be_late = promises.has_distant_region || record.call.attempts.size() > 1;
+  const bool may_be_late = promises.has_distant_region || record.call.attempts.size() > 1 ||
+                           !promises.list_impaired_nodes(record.call).empty();
   return needs_agreement(record, part) ||
          (!part.operation.edits.empty() && (may_be_late || needs_agreement(other, other_part)));
 }
@@ -99,14 +116,9 @@ bool has_wrong_clock(const Call& call, const Promises& promises) {
   return call.clock_error < -kMaxHarmlessLag || call.clock_error > promises.max_clock_lead;
 }
 
-bool is_fault_free(const Call& call, const Promises& promises) {
-  return !promises.has_faults || call.start_time >= promises.convergence_time;
-}
-
-// P11 exempts the local reads of an unreachable replica.
 bool may_use_old_catalog(const Record& record, const Promises& promises) {
   const Consistency consistency = record.call.request.consistency;
-  return !is_fault_free(record.call, promises) && !record.parts.empty() &&
+  return promises.may_miss_catalog_change(record.call) && !record.parts.empty() &&
          record.parts.front().operation.kind == Operation::Kind::kRead &&
          (consistency == Consistency::kLocalOne || consistency == Consistency::kLocalQuorum);
 }
@@ -146,7 +158,7 @@ bool is_expected_rejection(const Record& record, const Attempt& attempt, const R
   if (response.message.ends_with("truncated or re-created")) return record.parts.front().table->schema_calls.size() > 1;
   // A request without a timestamp is dated by its arrival.
   if (response.message.starts_with("USING TIMESTAMP"))
-    return !is_fault_free(call, promises) || !call.request.timestamp_micros;
+    return !promises.list_impaired_nodes(call).empty() || !call.request.timestamp_micros;
   if (response.message.find("timestamp") == std::string::npos) return false;
   // A request that is too old gets a timeout, since none here reaches an age of a minute.
   return call.clock_error > promises.max_clock_lead;
@@ -162,6 +174,8 @@ bool is_transient(ErrorCode code) {
 void check_errors(const History& history, const Promises& promises, Simulator& simulator) {
   for (const Record& record : history.records) {
     const Call& call = record.call;
+    if (promises.list_impaired_nodes(call).size() == 1 && !has_node_fault(call, promises))
+      simulator.count_event("call beside one impaired node");
     bool is_rejected = false;
     for (const Attempt& attempt : call.attempts) {
       if (!attempt.response || !attempt.response->error_code) continue;
@@ -176,12 +190,13 @@ void check_errors(const History& history, const Promises& promises, Simulator& s
       check_requirements(record, *result, promises);
     } else if (is_rejected) {
       simulator.count_event("call rejected as expected");
-    } else if (!is_fault_free(call, promises) || has_wrong_clock(call, promises)) {
+    } else if (has_node_fault(call, promises) || has_connection_fault(call) || has_wrong_clock(call, promises)) {
       simulator.count_event("call failed under faults or with a wrong clock");
     } else if (is_contended(history, record, promises) || overlaps_catalog_change(record)) {
       simulator.count_event("call failed under contention");
     } else {
-      throw Violation("a call failed without a fault or a conflict\n  {}", call.describe_call());
+      throw Violation("a call failed without a conflict or a fault that explains it; impaired_node_count={}\n  {}",
+                      promises.list_impaired_nodes(call).size(), call.describe_call());
     }
   }
 }

@@ -78,11 +78,16 @@ bool has_lower_version(const Operation& first, const Operation& second) {
            *first.explicit_time + kMaxClockUncertainty < second.call->start_time + second.call->clock_error;
   }
   const Call& call = *first.call;
-  // A write whose clock is behind may be ordered at its arrival, which gives the same data.
-  const Duration latest_start = call.request.timestamp_micros ? call.start_time + std::max(call.clock_error, Duration{})
+  // A write whose clock is behind keeps its timestamp, unless a later write has replaced it and it is not logged.
+  const Duration clock_error = first.may_be_superseded ? std::max(call.clock_error, Duration{}) : call.clock_error;
+  const Duration latest_start = call.request.timestamp_micros        ? call.start_time + clock_error
                                 : first.outcome == Outcome::kSuccess ? call.end_time
                                                                      : kNever;
   return latest_start + kMaxVersionLead + kMaxClockUncertainty < second.explicit_time;
+}
+
+bool follows_node_fault(const FaultHistory& faults, const Call& call) {
+  return !faults.list_impaired_nodes(call.end_time).empty();
 }
 
 // P5 and P10: whether `read` reflects what the node that answered `earlier` had acknowledged or returned.
@@ -96,6 +101,18 @@ bool covers_node(const Call& read, const Call& earlier, bool includes_region) {
 }
 
 }  // namespace
+
+std::set<NodeId> Promises::list_impaired_nodes(const Call& call) const {
+  return call.start_time < convergence_time ? faults.list_impaired_nodes(call.end_time) : std::set<NodeId>();
+}
+
+bool Promises::may_miss_catalog_change(const Call& read) const {
+  const std::set<NodeId> node_ids = list_impaired_nodes(read);
+  return node_ids.size() > 1 ||
+         (node_ids.size() == 1 && std::ranges::any_of(read.attempts, [&](const Attempt& attempt) {
+            return get_region(attempt.node_id) == get_region(*node_ids.begin());
+          }));
+}
 
 bool Promises::must_precede(const Operation& first, const Operation& second) const {
   if (first.explicit_time || second.explicit_time) return has_lower_version(first, second);
@@ -157,8 +174,7 @@ bool Promises::must_see(const Operation& observer, const Operation& write) const
     return true;
   }
   if (!is_acknowledged_before(write, observer)) return false;
-  // P11 exempts the local reads of an unreachable replica.
-  if (write.removes_table_data()) return !has_faults || covers_node(call, *write.call, false);
+  if (write.removes_table_data()) return !may_miss_catalog_change(call) || covers_node(call, *write.call, false);
   return covers_node(call, *write.call, true);
 }
 
@@ -178,7 +194,10 @@ bool Promises::may_be_live(const Operation& write, const Operation& observer) co
   const bool is_dated_by_client = (write.kind == kPlainWrite || has_ttl_starts) && call.request.timestamp_micros;
   if (!is_dated_by_client && write.outcome != Outcome::kSuccess) return true;
   const Duration latest_start = is_dated_by_client ? call.start_time + call.clock_error : call.end_time;
-  const Duration tolerance = has_faults ? kMaxExpiryError : kMinExpiryError + kMaxVersionLead + max_round_trip;
+  // Expiry follows the cluster time.
+  const Duration tolerance = follows_node_fault(faults, *observer.call)
+                                 ? kMaxExpiryError + faults.get_max_cluster_time_lag(observer.call->end_time)
+                                 : kMinExpiryError + kMaxVersionLead + max_round_trip;
   return observer.call->start_time + std::min(observer.call->clock_error, Duration{}) <
          latest_start + *write.ttl + tolerance;
 }
@@ -187,7 +206,8 @@ bool Promises::may_be_expired(const Operation& write, const Operation& observer)
   if (!write.ttl) return false;
   const Duration earliest_start = write.call->start_time + std::min(write.call->clock_error, Duration{});
   const Duration read_time = observer.outcome == Outcome::kSuccess ? observer.call->end_time : kNever;
-  const Duration tolerance = has_faults ? kMaxExpiryError : kMinExpiryError + max_round_trip;
+  const Duration tolerance =
+      follows_node_fault(faults, *observer.call) ? kMaxExpiryError : kMinExpiryError + max_round_trip;
   return read_time > earliest_start + *write.ttl - tolerance;
 }
 

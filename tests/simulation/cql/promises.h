@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulation/cql/operation.h"
+#include "simulation/fault_history.h"
 
 namespace tidemark::simulation::application {
 
@@ -23,7 +24,12 @@ struct Promises {
   [[nodiscard]] bool may_be_live(const Operation& write, const Operation& observer) const;
   [[nodiscard]] bool may_be_expired(const Operation& write, const Operation& observer) const;
 
-  bool has_faults = false;
+  // The nodes whose faults can have affected `call`.
+  [[nodiscard]] std::set<NodeId> list_impaired_nodes(const Call& call) const;
+  // Whether the replica that serves a local `read` can have been unreachable, which P11 exempts.
+  [[nodiscard]] bool may_miss_catalog_change(const Call& read) const;
+
+  const FaultHistory& faults;
   Duration max_round_trip{};  // Between regions.
   // In format 4, a condition may miss an unacknowledged plain write, and a list edit a concurrent one.
   bool has_barriers = false;

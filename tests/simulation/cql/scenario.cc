@@ -85,7 +85,7 @@ class Scenario {
         cluster_(simulator, draw_options(simulator)),
         servers_(cluster_, features.contains(Feature::kRoles)),
         workload_(servers_, std::move(features)),
-        promises_{.has_faults = workload_.features.contains(Feature::kFaults),
+        promises_{.faults = cluster_.fault_history,
                   .max_round_trip = std::ranges::max(round_trips),
                   .has_barriers = true,
                   .has_ttl_starts = !workload_.features.contains(Feature::kFormat5),
@@ -171,7 +171,8 @@ class Scenario {
       simulator_.record_event("finalization");
       cluster_.draw_node().format_gate.advance_format(format::kNewestFormat);
     });
-    if (promises_.has_faults) {
+    const bool has_faults = workload_.features.contains(Feature::kFaults);
+    if (has_faults) {
       schedule_randomly(simulator_.draw_index(30), [this] { disturb_connection(); });
       fault_injector_.emplace(cluster_, /*keeps_disks=*/!workload_.features.contains(Feature::kDiskLoss));
       if (simulator_.draw_chance(0.8)) {
@@ -187,7 +188,7 @@ class Scenario {
     check_convergence(cluster_);
     const bool has_unknown_outcome = std::ranges::any_of(
         workload_.history.records, [](const Record& record) { return record.call.get_outcome() == Outcome::kUnknown; });
-    simulator_.run_for(promises_.has_faults || has_unknown_outcome ? kRecoveryTime : kExpiryTime);
+    simulator_.run_for(has_faults || has_unknown_outcome ? kRecoveryTime : kExpiryTime);
     wait_for_connections();
   }
 

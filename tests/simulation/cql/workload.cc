@@ -84,7 +84,8 @@ void Workload::start_call(Client& client, const std::shared_ptr<Connection>& con
     on_done();
     --activity_count;
   });
-  if (!features.contains(Feature::kFaults)) call.cluster_clock_lag = std::min(call.cluster_clock_lag, kMaxLeadDecrease);
+  const Duration injected_lag = servers_.cluster.fault_history.get_max_cluster_time_lag(call.start_time);
+  call.cluster_clock_lag = std::min(call.cluster_clock_lag, kMaxLeadDecrease + injected_lag);
 }
 
 void Workload::run_later(Duration delay, std::function<void()> task) {
