@@ -64,8 +64,9 @@ Call make_call(ShardId shard_id, const std::string& key, std::optional<std::stri
 // timestamp is too old above kMaxWriteAge, or if it precedes the start of the nodes.
 bool may_refuse_write(const Call& call, const Driver& driver, bool may_conflict, bool has_epochs) {
   const Duration lag = -driver.get_clock_error();
+  const Duration timely_age = has_epochs ? clock::kDefaultTimelyAge : clock::kMaxTimelyAge;
   const Duration min_lag =
-      may_conflict ? clock::kMaxTimelyAge - 2ms : std::min(clock::kMaxWriteAge, call.start_time) - kWriteAgeMargin;
+      may_conflict ? timely_age - 2ms : std::min(clock::kMaxWriteAge, call.start_time) - kWriteAgeMargin;
   return lag > min_lag || -lag > (has_epochs ? clock::kMaxTimestampLead : clock::kMaxSynchronizationError);
 }
 
