@@ -8,8 +8,8 @@ Those lack a removal that found nothing ([K1306](bugs/K1306-unstamped-append-pas
 
 ## The rule
 
-Such a write takes effect only if every instant of its interval gives the same result. Before its search it **claims** the interval at two of the three acceptors.
-Any two quorums share an acceptor, which refuses the second of two requests that conflict.
+Such a write takes effect only if every instant of its interval gives the same result. Before its search it **claims** the interval at the replicas,
+which refuse the second of two requests that conflict.
 
 | The other request, from another connection | It came first | The claim came first |
 | --- | --- | --- |
@@ -17,15 +17,39 @@ Any two quorums share an acceptor, which refuses the second of two requests that
 | A list edit with a version in the interval | Its barrier refuses the claim | Its barrier is refused |
 | A ballot in the interval | Its barrier refuses the claim. So does a higher one if the claimed write is conditional | The cells count as reserved, so the next ballot follows the write |
 | A write that reserves its cells, such as a logged batch, and makes no claim | The claim waits for its end | Its reservation is refused |
-| Any other plain write in the interval | The search finds it | An origin that has the claim refuses it |
+| Any other plain write in the interval | The claim waits for its commit, and the search finds it | Its origin refuses it |
+| A conditional write that starts in the interval, if the claimed one is conditional | Its ballot refuses the claim | Its ballot marks the claim, whose write is then refused |
 | `TRUNCATE` | The write is refused, as before | It is discarded with the table's other writes |
 
-The last plain case has no quorum. A write that a fault keeps uncommitted during the search is still missed ([F9](bugs/F9-paused-node-dates-unstamped-write-late.md)),
-and so is one that follows it at the replica that lacks the claim ([K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md)).
+### The claim is a barrier
+
+Claims first went to two of three acceptors, and stayed in memory. A plain write needs no quorum before it is logged, so that missed the uncommitted ones ([F9](bugs/F9-paused-node-dates-unstamped-write-late.md),
+[K1307](bugs/K1307-uncertain-writes-miss-each-other.md)) and those of the third origin ([K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md)). The first version of this entry rejected
+a barrier for its cost, without measuring it, and expected only second faults to show the gap. A slow sync or the distance of the far region was enough.
+
+Now a claim is raised and passed like the barrier of a list edit. Each origin logs it and reports its position, a silent one is sealed, and the search follows the positions.
+Only the comparison differs: by values, and within the interval. The third replica gets 600 ms instead of 150, because claims are frequent when replicas are slow.
+
+| Option | Result |
+| --- | --- |
+| Refuse every write with an uncertain arrival | Not built. It would delete all claims, but fail 70% of the writes of the loads below. |
+| Refuse it if the third replica is silent | Not built. A bulk load would fail beside one stopped node. |
+| Let the follower of a plain write report a claim | Not built. It adds to every acknowledgement, and the write would be committed and answered with a timeout. |
+
+Four connections sent 16,000 writes without timestamps, in two bursts that each waited 0.15 s in a paused node. About 70% claimed. The figures are seconds, from two alternating runs on a busy machine.
+
+| Load | Two acceptors | Barrier | Failed writes |
+| --- | --- | --- | --- |
+| Distinct partitions | 1.3, 1.2 | 1.5, 1.5 | None |
+| Rows of one partition | 1.9, 1.6 | 1.8, 2.1 | None |
+| One counter | 1.1, 1.2 | 1.5, 1.7 | None |
+| Conflicting values of 1,000 keys | 2.9, 1.9 | 2.6, 2.8 | About half in both |
+
+On the WAN, the claim takes the round trip to the farthest region instead of the nearest. Of 2,646 pairs of 21 kinds of write, none differed from a sequential execution.
 
 ### Reservations
 
-The search sees a write only if that commits within the version lead. Every slower write already reserves its cells at two acceptors, so the reservation meets the claim
+Before claims were barriers, the search saw a write only if that committed within the version lead. Every slower write already reserves its cells at two acceptors, so the reservation meets the claim
 ([K1463](bugs/K1463-unstamped-write-undoes-logged-batch.md)). The claim waits instead of being refused, because the search then compares values, and the other write may yet fail.
 A write that will claim its own interval is exempt: two of them would wait for each other.
 
@@ -38,7 +62,7 @@ A conditional write takes effect at a ballot above its interval. The proposer th
 | --- | --- |
 | Send the lower bound with the write, and test the barriers against it | Not built. It misses a removal whose barrier follows the write, and leaves K1307. |
 | Register the writes in their node | Not built. It misses a second paused node. |
-| Raise a full barrier, as a list edit does | Not built. It would close F9, but each write would log a record on three replicas and scan the intents. A replica that is 150 ms slower gets sealed, and a backlog is when replicas are slow. |
+| Raise a full barrier, as a list edit does | Rejected at first, and [built later](#the-claim-is-a-barrier). Each write logs a record on three replicas and scans the intents. |
 | Claim a footprint | Only above 64 KiB. A footprint has no values or elements, so increments, additions to a set and equal static values of a bulk load would refuse each other. |
 | **Claim the mutation, and compare with `ConflictDetector`** | Chosen. A conflict means the same as in the search. |
 | Release a claim after its write | Wrong: a lower write can arrive from another paused node seconds later, and its search would take the claimed write for a successor. |
@@ -47,12 +71,12 @@ A conditional write takes effect at a ballot above its interval. The proposer th
 The claim follows the version lead, counted from the time at which the node reads the request. Timely writes are logged by then, so the uncertain write is the one that is refused.
 Counted from the arrival, that wait has already passed after a long pause, and the search would race with the writes from the node's other sockets.
 
-A claim is in memory, like a reservation. Logging it would add a sync and two status messages on each replica.
+The mutation of a claim is in memory, and only its version is logged.
 An acceptor that has inherited a barrier from the interval does not answer, and the other two decide.
 
 ## Measurements
 
-Three nodes with one loop and 256 MiB each, and six connections with 5,000 unprepared writes in flight each, all on two cores of a busy machine. The nodes were paused for 60 ms
+These are of claims at two acceptors. Three nodes with one loop and 256 MiB each, and six connections with 5,000 unprepared writes in flight each, all on two cores of a busy machine. The nodes were paused for 60 ms
 after every 100 ms of running, for 4 s. Old and new alternated three times, and the new build has some unrelated optimizations of the write path.
 
 | Load | Before, thousand writes per second | After | Writes that claimed | Failed writes before; after |

@@ -46,3 +46,4 @@ version lead, in which such writes replicate. Only the writes of the same connec
 Neither bound is right for a write from the interval that a fault keeps uncommitted during the check. The lower one lets it win over a request that arrived later.
 The upper one lets it lose to a request that arrived earlier, which is the failed first attempt of [K295](bugs/K295-delete-of-lagging-client-is-undone.md). There, the timestamp
 offered a better order. Here none exists, release 0.6 did the same without any check, and the upper bound keeps the promises about time.
+[Claims](arrival-claims.md#the-claim-is-a-barrier) have since closed that case: they wait for such a write.

@@ -21,9 +21,21 @@ and undid 10 of 10 acknowledged writes (K1122, K1271). The one rule: a retry mus
 | Exempt the writes of the same event loop | Two connections of a pool can share it. |
 | **Exempt the writes of the same connection** | Chosen. `SendOrderTracker` gets a second ring for timely writes, so that they evict no entry that an overload needs. A forgotten write conflicts. |
 
+## The rank of a follower
+
+The rule above also refused a late `DELETE` beside any tied write (K1277), although only a write that followed the `DELETE`'s first attempt on one connection needs that.
+The highest bit of the sequence number now marks a write whose connection may have sent another one with its timestamp: `kFollowerRank`. Reads do not count, and shed requests do.
+A late `DELETE` beats an unmarked write, and a marked write beats an unmarked attempt of its predecessor (K1273).
+
+| Option | Result |
+| --- | --- |
+| Count the tied writes of each partition, in the bits for repetitions | Not built. The partition is known only after the evaluation, and list edits use the version before that. |
+| Count the connection's tied requests in more bits | Not built. Unrelated requests would raise an attempt above the write that it must lose to. |
+| Let each follower claim its timestamp | Not built. It is exact, but a client with millisecond timestamps would pay two round trips for most writes. |
+
 ## What remains
 
-The search closes only attempts that follow the other write's commit (K1273). Three trials for each delay, on the reference WAN, with the attempt in the same region:
+Without that rank, the search closes only attempts that follow the other write's commit (K1273). Three trials for each delay, on the reference WAN, with the attempt in the same region:
 
 | Delay of the attempt | First attempts timely, rank inherited | First attempts 50 ms late |
 | --- | --- | --- |
@@ -32,4 +44,4 @@ The search closes only attempts that follow the other write's commit (K1273). Th
 | 80 or 120 ms | Refused | Refused |
 
 A timely attempt has the bytes and the age of a new call. Checking it would add a round trip to every write, and [the counter has no room](uncalibrated-timestamps.md#equal-timestamps)
-for an order by content. An attempt on the first connection itself equals a third call, and wins as the later request.
+for an order by content. So the table still holds for an attempt that has the rank too. An attempt on the first connection itself equals a third call, and wins as the later request.

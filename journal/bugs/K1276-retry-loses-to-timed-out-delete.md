@@ -1,8 +1,8 @@
 # K1276: The retry of a refused write loses to a timed-out `DELETE` with its timestamp
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model) of the fix of K1122
-- **Test:** none yet
+- **Test:** `DelayedStatementTest.RetryOfRefusedWriteDoesNotLoseToTimedOutDelete`
 
 ## Symptom
 
@@ -14,8 +14,9 @@ The timeout of the `DELETE` releases the refusal of [K1270](K1270-retry-of-refus
 
 ## Fix
 
-Not attempted. Proposed: after an unknown outcome, hold the refusal until the timestamp is 7 s old.
+After a write's `WriteTimeout`, the connection holds such refusals until that write's timestamp is over 7 s old. No node accepts the retry then.
+An attempt that does not wait for the refusal, as after the client's own timeout, is [K1273](K1273-overlapping-attempt-undoes-tied-write.md).
 
 ## Cost
 
-None yet.
+Those refusals take up to 7 s.

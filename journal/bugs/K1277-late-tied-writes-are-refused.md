@@ -1,8 +1,8 @@
 # K1277: Late writes with equal timestamps are refused more often than necessary
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a tester (a model) of the fix of K1122
-- **Test:** `tests/regression/write_order/test_write_order.py::test_late_delete_beats_insert_with_the_same_timestamp`, for a late tied `DELETE`
+- **Test:** `tests/regression/write_order/test_write_order.py::test_late_delete_beats_insert_with_the_same_timestamp`; `DelayedStatementTest.LateWritesOfTwoClientsWithOneTimestampSucceed` is an expected failure
 
 ## Symptom
 
@@ -18,8 +18,12 @@ Since the fix of K1122, a late write conflicts with any different value of its t
 
 ## Fix
 
-Not attempted. Proposed: generators with true microseconds; the sequence numbers of the latest timestamp in each connection; and ignoring a tied tombstone that the mutation contains.
+A late `DELETE` beats a tied write again, unless that has [the rank of a follower](../tied-attempts.md#the-rank-of-a-follower). `test_delete_beats_insert_with_the_same_timestamp` is that of release 0.6 again.
+
+The three symptoms above remain. The first is the price of K1122: the late call of a second client has the bytes of a late attempt of one client's earlier call.
+Exempting tied writes without the rank was not built: a client's two calls can use two connections, and attempts could then alternate between them.
+Proposed for the others: the sequence numbers of the latest timestamp in each connection, and ignoring a tied tombstone that the mutation contains.
 
 ## Cost
 
-None yet.
+An event loop numbers its requests with 26 bits instead of 27.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** a tester (a model) of the fix of K1140
-- **Test:** none yet
+- **Test:** `DelayedStatementTest.PipelinedUpdatesByIndexNearExpirySucceed`
 
 ## Symptom
 

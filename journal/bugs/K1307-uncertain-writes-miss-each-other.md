@@ -1,8 +1,8 @@
 # K1307: Two writes without timestamps that waited in one paused node can change their order
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester (a model) of the fix of K1300
-- **Test:** `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`
+- **Test:** `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneThatAwaitsSync`
 
 ## Symptom
 
@@ -15,12 +15,13 @@ Both were checked before either was logged, so the arrivals of the requests behi
 
 ## Fix
 
-Each [claims its interval](../arrival-claims.md) at two acceptors, and the second of two conflicting claims is refused. An origin that has a claim also refuses a conflicting write with a version in its interval.
-[K1460](K1460-origin-without-claim-accepts-delayed-write.md) remains, and during an upgrade [K1466](K1466-old-acceptor-grants-conflicting-claims.md).
+Each [claims its interval](../arrival-claims.md), and the second of two conflicting claims is refused. An origin that has a claim also refuses a conflicting write with a version in its interval.
+During an upgrade, [K1466](K1466-old-acceptor-grants-conflicting-claims.md) remains.
 
-With eight clusters on three busy cores, a later write with a timestamp that had waited in the same paused node still lost, in one of four clusters before the
-[index of claims](K1462-claims-are-compared-pairwise.md) (45 of 13,568 pairs) and in one of four after it (31 of 13,632). The cause is not traced.
-It may be a write that is still uncommitted during the search ([F9](F9-paused-node-dates-unstamped-write-late.md)).
+With claims at two acceptors, a later write with a timestamp that had waited in the same paused node still lost, in 31 of 13,632 pairs. That was blamed on a lack of CPU time.
+But the losses came in bursts, and two clusters that had started 4 s apart had theirs in the same 100 ms. They shared the disk, so a slow sync is the likely trigger, and slow syncs reproduce it in the simulation.
+The later write was logged but not committed. The claim and the search need no disk, so they passed it ([F9](F9-paused-node-dates-unstamped-write-late.md)).
+A claim is now [a barrier](../arrival-claims.md#the-claim-is-a-barrier), and waits for what the three origins have accepted.
 
 ## Cost
 

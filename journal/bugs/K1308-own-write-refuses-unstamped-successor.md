@@ -1,8 +1,8 @@
 # K1308: After a stall, a list edit without a timestamp is refused because of its own connection
 
-- **State:** open
+- **State:** fixed for plain predecessors
 - **Found by:** a tester (a model) of the fix of K1300
-- **Test:** none yet
+- **Test:** `UncertainArrivalTest.EditByIndexFollowsAssignmentOfItsConnection`
 
 ## Symptom
 
@@ -14,8 +14,11 @@ By the code: `check_list_indexes` and `check_order` search from the start of the
 
 ## Fix
 
-Not attempted. Proposed: pass `has_same_connection` to `rule_out_overwrites`.
+All three searches of an uncertain write ignore its connection's earlier plain writes (`ConflictDetector::ignore_ordered_writes`). Before, one counted them as successors, and two as conflicts.
+That is right only since the fix of [K1500](K1500-own-write-hides-later-equal-write.md).
+
+A conditional predecessor that has already committed still conflicts, because a ballot does not show its connection ([K1465](K1465-claim-without-effect-refuses-writes.md)).
 
 ## Cost
 
-None yet.
+None.

@@ -1,8 +1,8 @@
 # K1460: A delayed write loses to an earlier one without a timestamp at an origin that lacks its claim
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a developer (a model), while fixing K1307
-- **Test:** `UncertainArrivalTest.WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim`
+- **Test:** `UncertainArrivalTest.WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim`, `UncertainArrivalTest.ConditionalWriteDoesNotUndoLaterStampedOne`, `ClaimTableTest.EvictedClaimRefusesOnlyLowerWritesOfItsRow`
 
 ## Symptom
 
@@ -15,15 +15,15 @@ but nothing makes a resumed node read the claim before its clients' sockets.
 The later write is timely by its arrival, so only its origin judges it. A [claim](../arrival-claims.md) needs two acceptors, and the origin is the third.
 The same holds for an origin that has restarted or has evicted the claim, and for a delayed conditional write whose ballot follows the claim of another conditional write.
 
+That last case needs one pause and no delay of the client. A tester lost 30 of 30 conditional `DELETE`s that queued behind another row's write, where release 0.6 mostly timed out.
+
 ## Fix
 
-Attempted: the claim goes to all three replicas, and each origin that has it refuses the write. That fixed the cases without a further fault, and this test still fails.
-Since [K1463](K1463-unstamped-write-undoes-logged-batch.md), a later write that reserves its cells meets the claim at a quorum. Waiting in a socket causes no reservation.
-Two complete fixes were not built:
+A claim is [a barrier](../arrival-claims.md#the-claim-is-a-barrier): each origin logs it or is sealed. A restarted origin refuses the lower writes, and one that has evicted a claim those of its row. No test restarts the origin.
 
-- Await the third replica, and seal it if it is silent, as a barrier does. A replica in a backlog would be sealed, and refuse the writes of all clients for about a second.
-- Let every write that has waited in a socket ask two acceptors. Writes with timestamps would cost six more messages in each backlog. To do so only after a stall of the loop may be affordable.
+The barrier of a ballot carries the starts of its operations. One without a claim marks the claims of its cells at its start, and a marked claim's write is not applied.
+The first version refused the operation without the claim instead. That failed the clients that send timestamps: 2 removals succeeded where a test of K1461 requires 11.
 
 ## Cost
 
-None yet.
+[That of the barrier](../arrival-claims.md#the-claim-is-a-barrier). The marks compare footprints, so an operation that only tests the cells, or is refuted, also fails the claimed write.

@@ -1,6 +1,6 @@
 # K1466: K1306 and K1307 remain while a replica runs release 0.6
 
-- **State:** open
+- **State:** partly fixed; the rest ends with the upgrade
 - **Found by:** a tester (a model) of the fix of K1306 and K1307
 - **Test:** `tests/upgrade/test_claim_releases.py`
 
@@ -14,11 +14,11 @@ An acceptor of release 0.6 grants every claim. The two quorums may share no othe
 
 ## Fix
 
-It ends when the shard's three replicas and the coordinators run 0.7, without a finalization. Not built:
+Since [a claim is a barrier](../arrival-claims.md#the-claim-is-a-barrier), it reaches all three replicas, so one upgraded acceptor refuses the second of two claims. That fixes the symptom above.
 
-- Count only upgraded acceptors. These writes would fail until two replicas are upgraded, and during the restart of either.
-- Await the third acceptor after an answer of release 0.6. That still fails whenever the third is down, and does not cover the writes that 0.6 coordinates.
+An origin of release 0.6 neither refuses the writes below a claim nor reports its uncommitted ones, and its coordinators make no claims. That ends when the shard's three replicas and the coordinators run 0.7, without a finalization.
+Sending it the partition, for which it would report a position, was not built: a bulk load would evict its barriers, and it would then refuse all lower writes of the shard.
 
 ## Cost
 
-None yet.
+None.

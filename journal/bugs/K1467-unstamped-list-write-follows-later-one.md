@@ -1,6 +1,6 @@
 # K1467: A list write without a timestamp takes effect after a later one
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model) of the fix of K1306 and K1307
 - **Test:** `UncertainArrivalTest.RemovalPrecedesLaterUpdateByIndex`, `UncertainArrivalTest.ConditionalAppendPrecedesLaterAppend`
 
@@ -17,8 +17,8 @@ The removal reads the list at the end of its interval and finds nothing, so it c
 
 ## Fix
 
-Not attempted. The removal would have to claim the cells that it reads, and the search would have to count `LaterWrites::latest_list_addition`.
+The claim of a list edit includes the cells that it reads, so another edit's barrier from the interval refuses it. The search of a conditional write counts the additions to its lists from the interval.
 
 ## Cost
 
-None yet.
+Those writes get `WriteTimeout` without effect.

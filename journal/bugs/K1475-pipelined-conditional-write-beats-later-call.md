@@ -1,8 +1,8 @@
 # K1475: A pipelined conditional write with a new text can take effect after a later call
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** a tester (a model) of the fix of [K1471](K1471-resend-after-unprepared-reorders-writes.md)
-- **Test:** none. The outcome depends on the time that the `PREPARE` takes, and in Python and Java on its node, so a strict expected failure could be intermittent.
+- **Test:** `DelayedStatementTest.OvertakenConditionalWriteDoesNotUndoLaterCall`, `DelayedStatementTest.ConditionalWriteAfterPreparationDoesNotUndoCallOnAnotherNode`; `DelayedConditionalWriteDoesNotUndoCallOnAnotherNode` is an expected failure
 
 ## Symptom
 
@@ -25,8 +25,23 @@ The calls overlap and start within 50 ms, so CAS.1 and CAS.5 hold, and P9.4 cove
 
 ## Fix
 
-None in the product. The manual now says to await a conditional write before a call that must follow it.
+The node can tell that such a write was overtaken: an earlier request of its connection has a higher version. That is the later call, or the `PREPARE`, which is dated by its arrival.
+The write then loses its concurrency window of 50 ms (`Operation.is_overtaken`). It undoes no write with a higher timestamp, and is refuted or gets `WriteTimeout` without effect.
+
+| Option | Result |
+| --- | --- |
+| No window for any write | Not built. Writes of different regions arrive in another order than they start, so contended ones would time out without a fault. |
+| Refuse every write whose timestamp is below its connection's last one of that partition | Not built. Threads that share a connection cause that all the time, also for different rows. |
+| Prepare on all nodes again | Restores K1238. |
+
+## What remains
+
+- The delayed call can reach a node that has the text, on another connection than the later call. It then equals the call of another client. Token-aware routing with one connection per node excludes that.
+- A later call that changes nothing is not undone, and so does not stop the first. After `INSERT ... IF NOT EXISTS` and a `DELETE ... IF EXISTS` that answers "not applied", the row exists.
+- A conditional append can follow a later append.
+
+So the manual still says to await a conditional write before a call that must follow it.
 
 ## Cost
 
-An application cannot pipeline a dependent call behind a conditional write.
+Of two conflicting conditional writes whose threads send them against the order of their timestamps, the earlier can get `WriteTimeout`.

@@ -32,6 +32,7 @@ struct RequestStart {
   uint64_t connection_id = 0;       // Never reused within a process. Zero for the node's own writes.
   bool follows_timely_tie = false;  // A timely request of its connection has had the same timestamp.
   bool is_retry = false;            // Its connection has had a timestamp that is over kMaxTimelyAge higher.
+  bool is_overtaken = false;        // An earlier request of its connection, such as a PREPARE, has a higher version.
 };
 
 enum class TimestampVerdict : uint8_t {

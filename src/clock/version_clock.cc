@@ -287,7 +287,7 @@ AssignedVersion VersionAssigner::assign_client_version(RequestStart start, Clock
   const bool is_ranked = ranks_ties && has_timestamp;
   const ClockMicros version_micros = std::max(dated_micros, is_ranked ? 0 : min_micros);
   const uint32_t counter = kFirstBackdatedCounter + backdated_count_;
-  backdated_count_ = (backdated_count_ + 1) % (kTimelyRank - kFirstBackdatedCounter);
+  backdated_count_ = (backdated_count_ + 1) % (kFollowerRank - kFirstBackdatedCounter);
   const auto hold_micros = static_cast<int64_t>(version_micros - lead_micros - kToleranceMicros - latest);
   AssignedVersion assigned{.version = {version_micros, counter, last_version_.writer_id},
                            .start = start,

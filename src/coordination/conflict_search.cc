@@ -225,19 +225,16 @@ StatusCallback report_success(Callback<bool> on_done) {
 }  // namespace
 
 void search_conflicts(replication::ShardClient& shard_client,
-                      const std::shared_ptr<const std::vector<batch::Part>>& parts, ClockMicros max_micros,
-                      ConflictDetector::SendOrder is_sent_later, ConflictDetector::SendOrder has_same_connection,
+                      const std::shared_ptr<const std::vector<batch::Part>>& parts, DetectorFactory create_detector,
                       Callback<ConflictReport> on_done) {
   const auto report = std::make_shared<ConflictReport>();
   report->superseded_parts.resize(parts->size());
-  auto search_part = [&shard_client, weak_parts = std::weak_ptr(parts), max_micros,
-                      is_sent_later = std::move(is_sent_later), has_same_connection = std::move(has_same_connection),
+  auto search_part = [&shard_client, weak_parts = std::weak_ptr(parts), create_detector = std::move(create_detector),
                       report](size_t index, StatusCallback on_searched) {
     const auto live_parts = weak_parts.lock();
     if (!live_parts) return on_searched(absl::CancelledError("the write no longer needs the search"));
     const batch::Part& part = (*live_parts)[index];
-    const auto detector = std::make_shared<ConflictDetector>(part.mutation, max_micros, is_sent_later);
-    detector->count_tied_writes(has_same_connection);
+    const std::shared_ptr<ConflictDetector> detector = create_detector(part.mutation);
     SearchRequest search = make_partition_search(part, detector);
     search.is_unnecessary = [weak_parts] { return weak_parts.expired(); };
     run_search(shard_client, std::move(search),
@@ -256,10 +253,8 @@ void search_conflicts(replication::ShardClient& shard_client,
             });
 }
 
-void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, replication::ReadLevel level,
-                         ClockMicros min_backdated_micros, Callback<bool> on_done) {
-  const auto detector = std::make_shared<ConflictDetector>(part.mutation);
-  detector->count_backdated_deletions(min_backdated_micros);
+void rule_out_overwrites(replication::ShardClient& shard_client, const batch::Part& part, replication::ReadLevel level,
+                         const std::shared_ptr<ConflictDetector>& detector, Callback<bool> on_done) {
   SearchRequest search = make_partition_search(part, detector);
   search.read_level = level;
   run_search(shard_client, std::move(search),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <vector>
@@ -19,12 +20,12 @@ struct ConflictReport {
   std::vector<bool> superseded_parts;       // By index; see ConflictDetector::is_superseded.
 };
 
-// Applies a ConflictDetector with `max_micros`, `is_sent_later` and `has_same_connection`, which may be null, to every
-// acknowledged write of the partitions of `parts`. The search ends early, with a meaningless report, once `parts` has
-// expired. `on_done` runs exactly once, possibly inside the call.
+using DetectorFactory = std::function<std::shared_ptr<ConflictDetector>(std::string_view mutation)>;
+
+// Applies the detector of each of `parts` to every acknowledged write of its partition. The search ends early, with a
+// meaningless report, once `parts` has expired. `on_done` runs exactly once, possibly inside the call.
 void search_conflicts(replication::ShardClient& shard_client,
-                      const std::shared_ptr<const std::vector<batch::Part>>& parts, ClockMicros max_micros,
-                      ConflictDetector::SendOrder is_sent_later, ConflictDetector::SendOrder has_same_connection,
+                      const std::shared_ptr<const std::vector<batch::Part>>& parts, DetectorFactory create_detector,
                       Callback<ConflictReport> on_done);
 
 // As serial::LaterWriteFinder.
@@ -35,9 +36,9 @@ void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id,
 void find_later_version(replication::ShardClient& shard_client, ShardId shard_id, serial::TestedCells cells,
                         Callback<absl::StatusOr<ClockMicros>> on_done);
 
-// As the functions of Database.
-void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, replication::ReadLevel level,
-                         ClockMicros min_backdated_micros, Callback<bool> on_done);
+// As the functions of Database. `detector` is that of `part`.
+void rule_out_overwrites(replication::ShardClient& shard_client, const batch::Part& part, replication::ReadLevel level,
+                         const std::shared_ptr<ConflictDetector>& detector, Callback<bool> on_done);
 void rule_out_store_writes(replication::ShardClient& shard_client, const StoreName& store_name,
                            ClockMicros start_micros, Callback<bool> on_done);
 

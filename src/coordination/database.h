@@ -71,8 +71,10 @@ class Database {
                                   Callback<serial::SerialResult> on_done) = 0;
 
   // Reports true if applying the stamped `part` now would undo no higher write that a read at `level` sees. See
-  // ConflictDetector for `min_backdated_micros`.
-  virtual void rule_out_overwrites(batch::Part part, replication::ReadLevel level, ClockMicros min_backdated_micros,
+  // ConflictDetector for `min_backdated_micros`. If the arrival of `assigned` is an interval, the earlier writes of its
+  // connection do not count, and the other additions to its lists from that interval do.
+  virtual void rule_out_overwrites(const clock::AssignedVersion& assigned, const batch::Part& part,
+                                   replication::ReadLevel level, ClockMicros min_backdated_micros,
                                    Callback<bool> on_done) = 0;
   // Reports true if the store has no acknowledged value with a version above `start_micros`. Both report false if the
   // search fails or exceeds its limit.

@@ -53,6 +53,24 @@ void LateWriteGate::confirm_write(clock::AssignedVersion assigned, ClockMicros m
                   });
 }
 
+std::shared_ptr<ConflictDetector> LateWriteGate::create_detector(const clock::AssignedVersion& assigned,
+                                                                 std::string_view mutation) const {
+  const auto has_same_connection = [this, assigned](const Version& version) {
+    return send_order_.has_same_connection(version, assigned);
+  };
+  if (assigned.has_uncertain_arrival()) {
+    // The order among the writes of one connection does not depend on their arrivals.
+    const auto detector = std::make_shared<ConflictDetector>(mutation, assigned.max_visible_micros);
+    detector->ignore_ordered_writes(has_same_connection);
+    return detector;
+  }
+  const auto detector = std::make_shared<ConflictDetector>(
+      mutation, assigned.max_visible_micros,
+      [this, assigned](const Version& version) { return send_order_.is_sent_later(version, assigned); });
+  if (assigned.is_ranked) detector->count_tied_writes(has_same_connection);
+  return detector;
+}
+
 Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVersion assigned,
                                                                std::vector<batch::Part> parts, Duration queue_timeout,
                                                                bool is_redundant) {
@@ -60,17 +78,7 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
   const SearchQueue::Search search{header.store_name.table_id, parts.size(), scheduler_.get_time() + queue_timeout,
                                    is_redundant};
   const auto shared_parts = std::make_shared<std::vector<batch::Part>>(std::move(parts));
-  const ConflictDetector::SendOrder is_sent_later = [this, assigned](const Version& version) {
-    // The order among the writes of one connection does not depend on their arrivals.
-    if (assigned.has_uncertain_arrival()) return send_order_.has_same_connection(version, assigned);
-    return send_order_.is_sent_later(version, assigned);
-  };
-  ConflictDetector::SendOrder has_same_connection;
-  if (assigned.is_ranked) {
-    has_same_connection = [this, assigned](const Version& version) {
-      return send_order_.has_same_connection(version, assigned);
-    };
-  }
+  const DetectorFactory create_detector = std::bind_front(&LateWriteGate::create_detector, this, assigned);
   std::optional<MonotonicTime> start_time;
   while (true) {
     const bool may_search =
@@ -80,12 +88,13 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
       co_return Admission{Outcome::kOverloaded};
     }
     if (!start_time) start_time = scheduler_.get_time();
-    const ConflictReport report = co_await await_callback<ConflictReport>([&](auto on_done) {
-      search_conflicts(shard_client_, shared_parts, assigned.max_visible_micros, is_sent_later, has_same_connection,
-                       std::move(on_done));
-    });
+    const ConflictReport report = co_await await_callback<ConflictReport>(
+        [&](auto on_done) { search_conflicts(shard_client_, shared_parts, create_detector, std::move(on_done)); });
     queue_.finish_search(search);
     if (report.outcome == Outcome::kSuccess && !report.has_conflict) {
+      // The write may hide an equal one of another connection from the searches of its own connection's next writes.
+      if (assigned.has_uncertain_arrival() && !report.overwritten_shard_ids.empty())
+        send_order_.forget_write(assigned.version);
       const Outcome outcome = co_await publish_committed_writes(report.overwritten_shard_ids);
       if (outcome != Outcome::kSuccess) co_return Admission{outcome};
       co_return admit_remaining_parts(std::move(*shared_parts), report);

@@ -9,6 +9,7 @@
 #include "clock/version_clock.h"
 #include "coordination/search_queue.h"
 #include "coordination/send_order.h"
+#include "model/write_conflict.h"
 #include "replication/shard_client.h"
 
 namespace tidemark::coordination {
@@ -43,8 +44,11 @@ class LateWriteGate {
                      Callback<bool> on_done);
 
   [[nodiscard]] bool is_shedding() const { return queue_.is_shedding(); }
+  [[nodiscard]] const SendOrderTracker& get_send_order() const { return send_order_; }
 
  private:
+  [[nodiscard]] std::shared_ptr<ConflictDetector> create_detector(const clock::AssignedVersion& assigned,
+                                                                  std::string_view mutation) const;
   Coroutine<Admission> check_parts(clock::AssignedVersion assigned, std::vector<batch::Part> parts,
                                    Duration queue_timeout, bool is_redundant);
   // Returns once this node's reads, and the regional ones of its region, see every committed write of those shards.

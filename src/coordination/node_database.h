@@ -49,7 +49,8 @@ class NodeDatabase final : public Database {
                                                  bool is_conditional) override;
   void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
                           Callback<serial::SerialResult> on_done) override;
-  void rule_out_overwrites(batch::Part part, replication::ReadLevel level, ClockMicros min_backdated_micros,
+  void rule_out_overwrites(const clock::AssignedVersion& assigned, const batch::Part& part,
+                           replication::ReadLevel level, ClockMicros min_backdated_micros,
                            Callback<bool> on_done) override;
   void rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros, Callback<bool> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,

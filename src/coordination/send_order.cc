@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMaxWriteCount = size_t{1} << 15;
 constexpr size_t kMaxTimelyWriteCount = size_t{1} << 13;
 
-uint32_t get_sequence_number(const Version& version) { return version.logical_counter % kTimelyRank; }
+uint32_t get_sequence_number(const Version& version) { return version.logical_counter % kFollowerRank; }
 
 }  // namespace
 
@@ -23,6 +23,10 @@ void SendOrderTracker::record_write(const clock::AssignedVersion& assigned) {
   const uint32_t sequence_number = get_sequence_number(assigned.version);
   writes[sequence_number & (max_count - 1)] = {sequence_number, assigned.start.version_half_micros != 0,
                                                assigned.start.connection_id};
+}
+
+void SendOrderTracker::forget_write(const Version& version) {
+  if (find_write(writes_, version) != nullptr) writes_[get_sequence_number(version) % writes_.size()].connection_id = 0;
 }
 
 bool SendOrderTracker::is_sent_later(const Version& version, const clock::AssignedVersion& assigned) const {

@@ -15,6 +15,9 @@ class SendOrderTracker {
   // Call before the write is logged.
   void record_write(const clock::AssignedVersion& assigned);
 
+  // From now on, the recorded write with `version` belongs to no connection.
+  void forget_write(const Version& version);
+
   // Whether the write with `version` followed `assigned` on its connection, or on this loop if it has no timestamp and
   // thus no other attempts. False for a write that is no longer remembered.
   [[nodiscard]] bool is_sent_later(const Version& version, const clock::AssignedVersion& assigned) const;

@@ -45,6 +45,14 @@ inline Version decode_addition_version(std::string_view element_key) {
   return reader.is_ok() && version.clock_micros != 0 ? version : Version{};
 }
 
+// Whether the value with `version` at `element_key` is from an update by index. A long key of a map can look like that.
+inline bool is_updated_by_index(std::string_view element_key, const Version& version) {
+  if (const std::string_view assigned_key = get_assigned_element_key(element_key); !assigned_key.empty())
+    return assigned_key != element_key;
+  const ClockMicros addition_micros = decode_addition_version(element_key).clock_micros;
+  return addition_micros != 0 && addition_micros < version.clock_micros && element_key.front() >> 1 == 0;
+}
+
 inline bool is_prepended_after(std::string_view element_key, const Version& version) {
   std::string bound(1, '\0');
   append_big_endian(bound, ~version.clock_micros);

@@ -102,11 +102,14 @@ std::vector<ClusteringRange> ConflictDetector::list_row_ranges() const {
 }
 
 bool ConflictDetector::may_follow_mutation(const Version& version) const {
-  if (version > version_) return true;
+  if (version > version_) return !is_ignored(version);
   const bool is_tied = version.clock_micros == version_.clock_micros &&
                        ((version.logical_counter ^ version_.logical_counter) & kHalfMicrosecond) == 0;
-  return is_tied && has_same_connection_ && !is_explicit_version(version) && !is_ballot_version(version) &&
-         !has_same_connection_(version);
+  // A delete beats a tied write, unless that may have followed another attempt of the delete on its connection.
+  const bool is_outranked =
+      (version_.logical_counter & kDeleteRank) != 0 && (version.logical_counter & (kDeleteRank | kFollowerRank)) == 0;
+  return is_tied && !is_outranked && has_same_connection_ && !is_explicit_version(version) &&
+         !is_ballot_version(version) && !has_same_connection_(version);
 }
 
 bool ConflictDetector::deletes_range_of(std::string_view clustering_key) const {
@@ -164,7 +167,8 @@ bool ConflictDetector::has_conflict() const {
 }
 
 bool ConflictDetector::is_overwritten() const {
-  if (has_concurrent_write_ || first_override_micros_ == kNeverMicros) return false;
+  if (has_concurrent_write_ || first_edit_micros_ <= first_override_micros_ || first_override_micros_ == kNeverMicros)
+    return false;
   const auto is_covered = [this](const auto& part) { return part.cover_micros <= first_override_micros_; };
   const auto is_row_covered = [&](const WrittenRow& row) {
     return is_covered(row) || (!row.is_deleted && std::ranges::all_of(row.cells, is_covered));
@@ -214,6 +218,10 @@ void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range,
           [&](const Cell& written) { return differs_only_in_expiry(stored, written); });
     }
     if (!may_follow_mutation(stored.version)) continue;
+    if (stored.is_element && !stored.is_tombstone && is_updated_by_index(stored.element_key, stored.version) &&
+        (deletes_row || !find_equal_cells(row.cells, stored, has_lower_attribute_id).empty())) {
+      first_edit_micros_ = std::min(first_edit_micros_, stored.version.clock_micros);
+    }
     has_higher_version_ |= deletes_row;
     if (deletes_row && !stored.is_tombstone) record_override(stored.version);
     add_stored_cell(row, stored);
@@ -270,10 +278,11 @@ void ConflictDetector::check_backdated_deletion(const Version& version) {
 }
 
 void ConflictDetector::check_addition_order(const Version& version) {
-  if (version <= version_) return;
+  if (version <= version_ || is_ignored(version)) return;
   has_higher_version_ = true;
   if (is_conditional_) {
     later_writes_.latest_list_addition = std::max(later_writes_.latest_list_addition, version);
+    has_concurrent_write_ |= version.clock_micros <= max_addition_micros_;
   } else {
     has_concurrent_write_ |= !is_successor(version);
   }

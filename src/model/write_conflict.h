@@ -45,8 +45,15 @@ class ConflictDetector {
   void count_backdated_deletions(ClockMicros min_micros) { min_backdated_micros_ = min_micros; }
 
   // Makes each write with the mutation's timestamp count like one with a higher version, unless `has_same_connection`
-  // holds for it. The counters of different connections do not show which of two such calls was sent first.
+  // holds for it, or the mutation is a delete that outranks it. The counters of different connections do not show which
+  // of two such calls was sent first.
   void count_tied_writes(SendOrder has_same_connection) { has_same_connection_ = std::move(has_same_connection); }
+
+  // Ignores the higher writes for which `is_ordered` holds, because their connection orders them with the mutation.
+  void ignore_ordered_writes(SendOrder is_ordered) { is_ordered_ = std::move(is_ordered); }
+
+  // For a conditional write: makes an addition to the same list a concurrent write if it is not above `max_micros`.
+  void count_list_additions(ClockMicros max_micros) { max_addition_micros_ = max_micros; }
 
   // The rows that the mutation writes or deletes, ordered by their starts. They may overlap.
   [[nodiscard]] std::vector<ClusteringRange> list_row_ranges() const;
@@ -101,6 +108,7 @@ class ConflictDetector {
     ClockMicros cover_micros = kNeverMicros;  // Of the first higher tombstone.
   };
 
+  [[nodiscard]] bool is_ignored(const Version& version) const { return is_ordered_ && is_ordered_(version); }
   // Whether the write with `version` is above the mutation, or counts as such because of count_tied_writes.
   [[nodiscard]] bool may_follow_mutation(const Version& version) const;
   [[nodiscard]] bool deletes_range_of(std::string_view clustering_key) const;
@@ -124,6 +132,8 @@ class ConflictDetector {
   ClockMicros max_micros_;
   SendOrder is_sent_later_;
   SendOrder has_same_connection_;
+  SendOrder is_ordered_;
+  ClockMicros max_addition_micros_ = 0;
   ClockMicros min_backdated_micros_ = kNeverMicros;
   bool is_conditional_ = false;
   bool deletes_partition_ = false;
@@ -137,6 +147,8 @@ class ConflictDetector {
   bool may_hide_concurrent_write_ = false;
   ClockMicros partition_cover_micros_ = kNeverMicros;
   ClockMicros first_override_micros_ = kNeverMicros;
+  ClockMicros first_edit_micros_ =
+      kNeverMicros;  // Of an update by index, which has read the list without the mutation.
   LaterWrites later_writes_;
 };
 

@@ -131,9 +131,6 @@ class LocalReplica {
   // on, the BarrierSource judges each write up to that version.
   virtual void log_barrier(ClockMicros /*version_micros*/, Task /*on_done*/) {}
 
-  // As log_barrier, but a restart may forget it.
-  virtual void record_barrier(ClockMicros /*version_micros*/) {}
-
   // An upper bound on the barriers that preceded this process or this replica. Its origin refuses all lower writes.
   [[nodiscard]] virtual ClockMicros get_inherited_barrier_micros() const { return 0; }
 

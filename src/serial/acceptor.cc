@@ -45,22 +45,6 @@ Callback<InstanceState> reply_with_vote(const LocalReplica& replica, const Versi
   };
 }
 
-// Each write that the origin accepts is either up to the position, or is judged by the barrier.
-void add_barrier(LocalReplica& replica, AcceptorTables& tables, const Barrier& barrier, AcceptorReply& answer) {
-  tables.barriers.add_barrier(replica.get_shard_id(), barrier, answer.reserved_cells());
-  std::vector<replication::PartitionHash> partitions{batch::hash_intent_partition()};
-  for (const Barrier::Partition& partition : barrier.partitions()) partitions.push_back(partition.hash());
-  StreamPosition& position = *answer.mutable_position();
-  if (const auto sequence = replica.find_stream_position(partitions)) position.set_sequence(*sequence);
-  position.set_clock_micros(tables.environment.read_clock().value_or(0));
-  position.set_closed_micros(replica.get_closed_micros());
-  for (const RegionIndex region : replication::get_other_regions(tables.environment.region)) {
-    if (!replica.is_peer_voting(region)) position.add_absent_regions(region);
-  }
-  position.set_max_round_trip_micros(get_max_round_trip(replica, tables.environment.region) /
-                                     std::chrono::microseconds(1));
-}
-
 // Adds the position of the silent replica's stream to `answer`, if that can be sealed.
 void seal_silent_stream(LocalReplica& replica, const Barrier& barrier, const std::shared_ptr<AcceptorReply>& answer,
                         Task on_done) {
@@ -76,6 +60,23 @@ void seal_silent_stream(LocalReplica& replica, const Barrier& barrier, const std
                       });
 }
 
+// Each write that the origin accepts is either up to the position, or is judged by the barrier, which the tables hold.
+void report_position(LocalReplica& replica, const AcceptorTables& tables, const Barrier& barrier,
+                     const std::shared_ptr<AcceptorReply>& answer, Task on_done) {
+  std::vector<replication::PartitionHash> partitions{batch::hash_intent_partition()};
+  for (const Barrier::Partition& partition : barrier.partitions()) partitions.push_back(partition.hash());
+  StreamPosition& position = *answer->mutable_position();
+  if (const auto sequence = replica.find_stream_position(partitions)) position.set_sequence(*sequence);
+  position.set_clock_micros(tables.environment.read_clock().value_or(0));
+  position.set_closed_micros(replica.get_closed_micros());
+  for (const RegionIndex region : replication::get_other_regions(tables.environment.region)) {
+    if (!replica.is_peer_voting(region)) position.add_absent_regions(region);
+  }
+  position.set_max_round_trip_micros(get_max_round_trip(replica, tables.environment.region) /
+                                     std::chrono::microseconds(1));
+  seal_silent_stream(replica, barrier, answer, std::move(on_done));
+}
+
 void raise_local_barrier(LocalReplica& replica, AcceptorTables& tables, Request request,
                          const std::shared_ptr<AcceptorReply>& answer, Task on_done) {
   const ClockMicros version_micros = decode_version(request.barrier().version()).clock_micros;
@@ -87,12 +88,13 @@ void raise_local_barrier(LocalReplica& replica, AcceptorTables& tables, Request 
                                               {.has_lower_writes = true}, *answer->mutable_reserved_cells());
       tables.barriers.get_claims().find_claimed_cells(replica.get_shard_id(), request.barrier(),
                                                       *answer->mutable_reserved_cells());
+      tables.barriers.report_overtaken_claims(replica.get_shard_id(), request.barrier(), *answer);
     } else if (tables.barriers.get_claims().refuses_edit(replica.get_shard_id(), request.barrier())) {
       answer->set_reservation_state(AcceptorReply::OVERTAKEN);
       return on_done();
     }
-    add_barrier(replica, tables, request.barrier(), *answer);
-    seal_silent_stream(replica, request.barrier(), answer, std::move(on_done));
+    tables.barriers.add_barrier(replica.get_shard_id(), request.barrier(), answer->reserved_cells());
+    report_position(replica, tables, request.barrier(), answer, std::move(on_done));
   });
 }
 
@@ -208,18 +210,25 @@ void handle_reservation(LocalReplica& replica, AcceptorTables& tables, Request r
   raise_local_barrier(replica, tables, std::move(request), answer, std::move(on_raised));
 }
 
-void handle_claim(LocalReplica& replica, AcceptorTables& tables, const Claim& claim, Callback<std::string> reply) {
+void handle_claim(LocalReplica& replica, AcceptorTables& tables, Request request, Callback<std::string> reply) {
+  const Claim& claim = request.claim();
   if (!claim.mutation().empty() && !is_well_formed_mutation(claim.mutation())) return;
   // The other two acceptors know the barriers that preceded this process or replica.
   if (claim.min_micros() <= replica.get_inherited_barrier_micros()) return;
-  AcceptorReply answer;
-  answer.set_reservation_state(tables.barriers.add_claim(replica.get_shard_id(), claim));
-  if (answer.reservation_state() == AcceptorReply::GRANTED)
-    replica.record_barrier(decode_version(claim.version()).clock_micros);
-  // The search would miss that write. If it fails instead, its barrier no longer refuses the claim.
+  const auto answer = std::make_shared<AcceptorReply>();
+  answer->set_reservation_state(tables.barriers.add_claim(replica.get_shard_id(), claim));
+  // Otherwise both could be refused. If that write fails, its barrier no longer refuses the claim.
   if (tables.reservations.blocks_claim(replica.get_shard_id(), claim))
-    answer.set_reservation_state(AcceptorReply::BLOCKED);
-  reply(answer.SerializeAsString());
+    answer->set_reservation_state(AcceptorReply::BLOCKED);
+  if (answer->reservation_state() != AcceptorReply::GRANTED) return reply(answer->SerializeAsString());
+  Barrier barrier = std::move(*request.mutable_barrier());
+  barrier.add_partitions()->set_hash(claim.partition_hash());
+  replica.log_barrier(decode_version(claim.version()).clock_micros,
+                      [&replica, &tables, answer, barrier = std::move(barrier), reply = std::move(reply)]() mutable {
+                        report_position(replica, tables, barrier, answer, [answer, reply = std::move(reply)]() mutable {
+                          reply(answer->SerializeAsString());
+                        });
+                      });
 }
 
 void handle_barrier(LocalReplica& replica, AcceptorTables& tables, Request request, Callback<std::string> reply) {

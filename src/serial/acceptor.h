@@ -36,8 +36,9 @@ void handle_probe(replication::LocalReplica& replica, const std::string& instanc
 void handle_reservation(replication::LocalReplica& replica, AcceptorTables& tables, Request request,
                         Callback<std::string> reply);
 
-// Answers with a reservation_state, unless the replica may lack a barrier from the interval of `claim`.
-void handle_claim(replication::LocalReplica& replica, AcceptorTables& tables, const Claim& claim,
+// Answers with a reservation_state, and with a position if that is GRANTED. Does not answer if the replica may lack a
+// barrier from the interval of the claim.
+void handle_claim(replication::LocalReplica& replica, AcceptorTables& tables, Request request,
                   Callback<std::string> reply);
 
 // For the barrier of a ballot.

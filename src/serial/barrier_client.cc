@@ -18,12 +18,14 @@ using replication::Outcome;
 using replication::ReadLevel;
 using replication::ReadResult;
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 // Of an open call, whose message is lost only if its connection ends.
 constexpr Duration kResendDelay = std::chrono::seconds(1);
 constexpr Duration kBarrierTimeout = replication::Options{}.request_timeout;
 // How long the third replica may take, beyond 1.5 times its round trip or the time that the first two took.
 constexpr Duration kSilenceTimeout = std::chrono::milliseconds(150);
+// Claims are frequent in a backlog, in which a seal of the slowest replica would add to the other two's load.
+constexpr Duration kClaimSilenceTimeout = std::chrono::milliseconds(600);
+constexpr int kPollsPerSilenceTimeout = 6;
 
 class BarrierCall : public std::enable_shared_from_this<BarrierCall> {
  public:
@@ -50,7 +52,8 @@ class BarrierCall : public std::enable_shared_from_this<BarrierCall> {
       const bool has_answered = quorum_age_ ? has_position(region) : replica.epoch && has_open_call;
       if (!is_awaited && (!has_answered || request_.barrier().has_silent_region())) send_call(region);
     }
-    client_.scheduler.schedule_task(kPollInterval, [self = shared_from_this()] { self->poll_replicas(); });
+    client_.scheduler.schedule_task(silence_timeout_ / kPollsPerSilenceTimeout,
+                                    [self = shared_from_this()] { self->poll_replicas(); });
   }
 
  private:
@@ -85,7 +88,7 @@ class BarrierCall : public std::enable_shared_from_this<BarrierCall> {
     const std::chrono::microseconds round_trip(
         region == client_.region ? 0 : replicas_[client_.region].reply.position().max_round_trip_micros());
     return replicas_[region].has_refused ||
-           get_age() >= std::max<Duration>(round_trip, quorum_age_.value_or(Duration{})) * 3 / 2 + kSilenceTimeout;
+           get_age() >= std::max<Duration>(round_trip, quorum_age_.value_or(Duration{})) * 3 / 2 + silence_timeout_;
   }
 
   [[nodiscard]] std::optional<replication::Sequence> find_position(RegionIndex region) const {
@@ -147,6 +150,7 @@ class BarrierCall : public std::enable_shared_from_this<BarrierCall> {
   const SerialClient client_;
   const ShardId shard_id_;
   Request request_;
+  const Duration silence_timeout_ = request_.has_claim() ? kClaimSilenceTimeout : kSilenceTimeout;
   const CallObserver observe_call_;
   Callback<RaisedBarrier> on_done_;  // Null once called.
   const MonotonicTime start_time_ = client_.scheduler.get_time();

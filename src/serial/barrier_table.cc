@@ -158,7 +158,10 @@ AcceptorReply::ReservationState BarrierTable::add_claim(ShardId shard_id, const 
     if (entry.version > version && (entry.is_list_edit || !claim.is_conditional())) continue;
     if (entry.version.writer_id == version.writer_id && entry.connection_id == claim.connection_id()) continue;
     if (commutation_class != 0 && entry.commutation_class == commutation_class) continue;
-    if (!cells) cells = compute_claimed_cells(claim);
+    if (!cells) {
+      cells = compute_claimed_cells(claim);
+      if (own_entry != nullptr) merge_footprints(*cells, parse_footprint(own_entry->footprint));
+    }
     if (do_footprints_overlap(parse_footprint(entry.footprint), *cells)) return AcceptorReply::OVERTAKEN;
   }
   return claims_.add_claim(shard_id, claim, commutation_class);
@@ -169,7 +172,7 @@ bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, c
   const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
   const Version& version = header.version;
   if (version.clock_micros <= std::max(inherited_micros, removed_micros_[to_underlying(shard_id)])) return false;
-  if (claims_.refuses_write(shard_id, header, mutation)) return false;
+  if (!claims_.try_admit_write(shard_id, header, mutation)) return false;
   const PartitionHash partition = replication::hash_written_partition(header);
   const auto entries = find_entries(entries_, shard_id, partition, version.clock_micros);
   if (entries.first == entries.last) return true;

@@ -27,8 +27,12 @@ class BarrierTable final : public replication::BarrierSource {
   // For a list edit that has had no effect.
   void remove_barrier(ShardId shard_id, const Barrier& barrier);
 
-  // As ClaimTable::add_claim, and refuses `claim` if a barrier within its interval covers its cells.
+  // As ClaimTable::add_claim, and refuses `claim` if a barrier within its interval covers cells that its write
+  // changes or reads.
   AcceptorReply::ReservationState add_claim(ShardId shard_id, const Claim& claim);
+  void report_overtaken_claims(ShardId shard_id, const Barrier& barrier, AcceptorReply& reply) {
+    claims_.report_overtaken_claims(shard_id, barrier, reply);
+  }
   [[nodiscard]] const ClaimTable& get_claims() const { return claims_; }
 
   // Adds to `cells` what the list edits above `ballot_micros` may have read in the partition.
@@ -68,7 +72,7 @@ class BarrierTable final : public replication::BarrierSource {
   Scheduler& scheduler_;
   const size_t budget_bytes_;
   size_t used_bytes_ = 0;
-  ClaimTable claims_{scheduler_, budget_bytes_};
+  mutable ClaimTable claims_{scheduler_, budget_bytes_};  // find_barriers adds the writes that it admits below a claim.
   Entries entries_;
   struct Expiry {
     MonotonicTime time;

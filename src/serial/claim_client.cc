@@ -3,7 +3,8 @@
 #include "base/concurrent_steps.h"
 #include "base/counter.h"
 #include "replication/partition_hash.h"
-#include "serial/acceptor_quorum.h"
+#include "serial/barrier_client.h"
+#include "serial/claim_table.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
 #include "serial/timeouts.h"
@@ -13,16 +14,14 @@ namespace {
 
 using replication::Outcome;
 
-// A larger mutation is claimed by its footprint, so it also conflicts with writes that commute with it.
-constexpr size_t kMaxClaimedMutationBytes = size_t{64} << 10;
 constexpr size_t kMaxConcurrentPartCount = 1024;
 
 const Counter kClaims("interval_claims_total", "Writes without a timestamp that claimed an uncertain arrival.");
 
 Request make_claim_request(const clock::AssignedVersion& assigned, const std::string& mutation, bool is_conditional) {
-  // Release 0.6 ignores the claim, and answers the probe of an unused instance.
-  static const Request kProbe = make_probe_request(make_instance_key({}, {}));
-  Request request = kProbe;
+  // Release 0.6 ignores the claim, and raises a barrier without cells.
+  Request request;
+  request.mutable_barrier()->set_version(encode_version(assigned.version));
   Claim& claim = *request.mutable_claim();
   claim.set_version(encode_version(assigned.version));
   claim.set_min_micros(assigned.min_version_micros);
@@ -43,13 +42,22 @@ Request make_claim_request(const clock::AssignedVersion& assigned, const std::st
 Coroutine<Outcome> claim_part(const SerialClient& client, const clock::AssignedVersion& assigned,
                               const batch::Part& part, bool is_conditional) {
   const MonotonicTime deadline = client.scheduler.get_time() + kBlockedTimeout;
+  const Request request = make_claim_request(assigned, part.mutation, is_conditional);
+  const replication::PartitionHash partition = request.claim().partition_hash();
+  Barrier barrier = request.barrier();
+  barrier.add_partitions()->set_hash(partition);
   while (true) {
-    const std::vector<AcceptorReply> replies = co_await await_callback<std::vector<AcceptorReply>>([&](auto on_done) {
-      call_acceptor_quorum(client, part.shard_id, make_claim_request(assigned, part.mutation, is_conditional), nullptr,
-                           std::move(on_done));
-    });
-    if (replies.empty()) co_return Outcome::kUnavailable;
-    const auto state = std::ranges::max_element(replies, {}, &AcceptorReply::reservation_state)->reservation_state();
+    const RaisedBarrier raised = co_await await_callback<RaisedBarrier>(
+        [&](auto on_done) { raise_barrier(client, part.shard_id, request, nullptr, std::move(on_done)); });
+    if (raised.replies.empty()) co_return Outcome::kUnavailable;
+    auto state = std::ranges::max_element(raised.replies, {}, &AcceptorReply::reservation_state)->reservation_state();
+    if (state == AcceptorReply::GRANTED) {
+      const absl::StatusOr<CellsByPartition> batch_cells = co_await await_callback<absl::StatusOr<CellsByPartition>>(
+          [&](auto on_done) { pass_barrier(client, part.shard_id, barrier, raised, std::move(on_done)); });
+      if (!batch_cells.ok()) co_return Outcome::kUnavailable;
+      if (do_footprints_overlap(batch_cells->at(partition), compute_claimed_cells(request.claim())))
+        state = AcceptorReply::BLOCKED;
+    }
     if (state == AcceptorReply::GRANTED) co_return Outcome::kSuccess;
     if (state == AcceptorReply::OVERLOADED) co_return Outcome::kOverloaded;
     if (state != AcceptorReply::BLOCKED || client.scheduler.get_time() >= deadline) co_return Outcome::kTimeout;

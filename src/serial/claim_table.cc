@@ -111,26 +111,41 @@ AcceptorReply::ReservationState ClaimTable::add_claim(ShardId shard_id, const Cl
     return AcceptorReply::GRANTED;
   const std::vector<ChangeKey> changes = list_change_keys(shard_id, claim.partition_hash(), entry.mutation);
   if (has_conflict(entry, changes, /*is_claim=*/true)) return AcceptorReply::OVERTAKEN;
-  if (has_evicted_higher_claim(key, entry)) return AcceptorReply::OVERLOADED;
+  if (has_evicted_higher_claim(key, entry.mutation)) return AcceptorReply::OVERLOADED;
+  add_entry(key, std::move(entry), changes);
+  return AcceptorReply::GRANTED;
+}
+
+void ClaimTable::add_entry(const Key& key, Entry entry, const std::vector<ChangeKey>& changes) {
   used_bytes_ += entry.get_size_bytes(changes.size());
   const auto position = entries_.emplace(key, std::move(entry));
   for (const ChangeKey& change : changes) changes_.emplace(change, &position->second);
   expiries_.emplace_back(scheduler_.get_time() + kBarrierLifetime, position);
   remove_old_entries();
-  return AcceptorReply::GRANTED;
 }
 
-bool ClaimTable::refuses_write(ShardId shard_id, const MutationHeader& header, std::string_view mutation) const {
-  if (entries_.empty()) return false;
+bool ClaimTable::try_admit_write(ShardId shard_id, const MutationHeader& header, std::string_view mutation) {
+  if (entries_.empty() && evictions_.empty()) return true;
   const Version& version = header.version;
   const PartitionHash partition = replication::hash_written_partition(header);
+  const Key key{shard_id, partition, version};
+  if (entries_.contains(key)) return true;
+  const bool has_evicted_claim = is_evicted(key);
+  if (!has_evicted_claim && has_evicted_higher_claim(key, mutation)) return false;
   const auto next = entries_.lower_bound({shard_id, partition, Version{version.clock_micros}});
-  if (next == entries_.end() || std::get<0>(next->first) != shard_id || std::get<1>(next->first) != partition ||
-      entries_.contains({shard_id, partition, version})) {
-    return false;
+  if (has_evicted_claim || next == entries_.end() || std::get<0>(next->first) != shard_id ||
+      std::get<1>(next->first) != partition) {
+    return true;
   }
-  return has_conflict({.version = version, .min_micros = version.clock_micros, .mutation = std::string(mutation)},
-                      list_change_keys(shard_id, partition, mutation), /*is_claim=*/false);
+  Entry entry{.version = version, .min_micros = version.clock_micros, .mutation = std::string(mutation)};
+  if (has_conflict(entry, list_change_keys(shard_id, partition, mutation), /*is_claim=*/false)) return false;
+  if (mutation.size() > kMaxClaimedMutationBytes) {
+    entry.footprint = entry.compute_footprint().SerializeAsString();
+    std::string().swap(entry.mutation);
+  }
+  const std::vector<ChangeKey> changes = list_change_keys(shard_id, partition, entry.mutation);
+  add_entry(key, std::move(entry), changes);
+  return true;
 }
 
 bool ClaimTable::are_cells_claimed(ShardId shard_id, PartitionHash partition, const Footprint& cells,
@@ -161,6 +176,33 @@ bool ClaimTable::refuses_reservation(ShardId shard_id, const Reservation& reserv
   });
 }
 
+void ClaimTable::report_overtaken_claims(ShardId shard_id, const Barrier& barrier, AcceptorReply& reply) {
+  if (entries_.empty()) return;
+  for (const Barrier::Partition& partition : barrier.partitions()) {
+    const auto make_key = [&](ClockMicros micros) { return Key{shard_id, partition.hash(), Version{micros}}; };
+    const auto end = entries_.upper_bound(make_key(UINT64_MAX));
+    for (int index = 0; index < std::min(partition.footprints_size(), partition.starts_size()); ++index) {
+      const Barrier::Start& start = partition.starts(index);
+      if (start.has_claim()) continue;
+      for (auto position = entries_.lower_bound(make_key(start.clock_micros())); position != end; ++position) {
+        Entry& entry = position->second;
+        entry.is_overtaken =
+            entry.is_overtaken || (entry.min_micros <= start.clock_micros() &&
+                                   do_footprints_overlap(entry.compute_footprint(), partition.footprints(index)));
+      }
+    }
+    for (const Barrier::Start& start : partition.starts()) {
+      if (!start.has_claim()) continue;
+      const Key key = make_key(start.clock_micros());
+      const auto first = entries_.lower_bound(key);
+      const auto last = entries_.lower_bound(make_key(start.clock_micros() + 1));
+      if (first == last ? is_evicted(key)
+                        : std::any_of(first, last, [](const auto& claim) { return claim.second.is_overtaken; }))
+        reply.add_overtaken_start_micros(start.clock_micros());
+    }
+  }
+}
+
 void ClaimTable::find_claimed_cells(ShardId shard_id, const Barrier& barrier, Footprint& cells) const {
   const ClockMicros ballot_micros = decode_version(barrier.version()).clock_micros;
   for (const Barrier::Partition& partition : barrier.partitions()) {
@@ -170,11 +212,21 @@ void ClaimTable::find_claimed_cells(ShardId shard_id, const Barrier& barrier, Fo
   }
 }
 
-// A lower claim is evicted after its write has committed, unless a fault delays that, so the search finds the write.
-bool ClaimTable::has_evicted_higher_claim(const Key& key, const Entry& entry) const {
+bool ClaimTable::is_evicted(const Key& key) const {
   const auto evicted = evictions_.find(std::get<ShardId>(key));
-  if (evicted == evictions_.end() || evicted->second.max_micros < entry.version.clock_micros) return false;
-  const EvictedClaim claim{std::get<1>(key), hash_changed_row(entry.mutation), entry.version.clock_micros};
+  const ClockMicros version_micros = std::get<Version>(key).clock_micros;
+  return evicted != evictions_.end() && evicted->second.max_micros >= version_micros &&
+         std::ranges::any_of(evicted->second.claims, [&](const EvictedClaim& claim) {
+           return claim.partition == std::get<1>(key) && claim.version_micros == version_micros;
+         });
+}
+
+// A lower claim is evicted after its write has been logged, unless a fault delays that, so the search finds the write.
+bool ClaimTable::has_evicted_higher_claim(const Key& key, std::string_view mutation) const {
+  const auto evicted = evictions_.find(std::get<ShardId>(key));
+  const ClockMicros version_micros = std::get<Version>(key).clock_micros;
+  if (evicted == evictions_.end() || evicted->second.max_micros < version_micros) return false;
+  const EvictedClaim claim{std::get<1>(key), hash_changed_row(mutation), version_micros};
   return evicted->second.untracked_micros >= claim.version_micros ||
          std::ranges::any_of(evicted->second.claims, [&claim](const EvictedClaim& other) {
            return other.partition == claim.partition && other.version_micros >= claim.version_micros &&
@@ -202,7 +254,7 @@ void ClaimTable::remove_old_entries() {
     if (expiry_time <= now) {
       evictions_.clear();  // The evicted claims are older than this one.
     } else if (used_bytes_ > budget_bytes_) {
-      record_eviction(entry->first, entry->second);
+      if (entry->second.connection_id != 0) record_eviction(entry->first, entry->second);
     } else {
       break;
     }

@@ -16,6 +16,9 @@
 
 namespace tidemark::serial {
 
+// A larger mutation is claimed by its footprint, so it also conflicts with writes that commute with it.
+inline constexpr size_t kMaxClaimedMutationBytes = size_t{64} << 10;
+
 // The claims at one event loop's acceptors (docs/write-order.md). While a write claims the interval of its arrival, the
 // acceptor refuses each conflicting request of another connection that may have arrived within it. Must outlive the
 // scheduler's last task.
@@ -27,14 +30,21 @@ class ClaimTable {
   // evicted. May be repeated. `commutation_class` is that of the write's own barrier, or zero.
   AcceptorReply::ReservationState add_claim(ShardId shard_id, const Claim& claim, uint32_t commutation_class);
 
-  // Whether the well-formed `mutation` has no claim, and conflicts with one whose interval contains its version.
-  [[nodiscard]] bool refuses_write(ShardId shard_id, const MutationHeader& header, std::string_view mutation) const;
+  // Returns false if the well-formed `mutation` has no claim, and conflicts with one whose interval contains its
+  // version, or may conflict with an evicted one. A write that is admitted below a claim counts as a claim of its own
+  // version, because the claimed write may overwrite it before the search of the next.
+  bool try_admit_write(ShardId shard_id, const MutationHeader& header, std::string_view mutation);
 
   // Whether the list edit that raises `barrier` reads cells that are claimed at its version.
   [[nodiscard]] bool refuses_edit(ShardId shard_id, const Barrier& barrier) const;
 
   // Whether `reservation` has a sender, and cells that another connection has claimed at its version.
   [[nodiscard]] bool refuses_reservation(ShardId shard_id, const Reservation& reservation) const;
+
+  // Adds to `reply` the operations of the ballot's `barrier` whose claims are evicted or overtaken. An operation
+  // without a claim overtakes those of its cells at its start, because it is decided first although it may have been
+  // sent later.
+  void report_overtaken_claims(ShardId shard_id, const Barrier& barrier, AcceptorReply& reply);
 
   // Adds to `cells` those that are claimed at the version of `barrier`.
   void find_claimed_cells(ShardId shard_id, const Barrier& barrier, Footprint& cells) const;
@@ -46,10 +56,11 @@ class ClaimTable {
   struct Entry {
     Version version;
     ClockMicros min_micros = 0;
-    uint64_t connection_id = 0;
+    uint64_t connection_id = 0;  // Zero for a write that try_admit_write has added.
     uint32_t commutation_class = 0;
-    std::string mutation;   // Empty if it is too large.
-    std::string footprint;  // Serialized. Replaces an empty mutation.
+    std::string mutation;       // Empty if it is too large.
+    std::string footprint;      // Serialized. Replaces an empty mutation.
+    bool is_overtaken = false;  // See report_overtaken_claims.
 
     [[nodiscard]] Footprint compute_footprint() const;
     [[nodiscard]] size_t get_size_bytes(size_t change_count) const;
@@ -81,7 +92,9 @@ class ClaimTable {
   // Returns the claims whose intervals overlap [min_micros, max_micros].
   [[nodiscard]] EntryList find_overlaps(ShardId shard_id, replication::PartitionHash partition, ClockMicros min_micros,
                                         ClockMicros max_micros) const;
-  [[nodiscard]] bool has_evicted_higher_claim(const Key& key, const Entry& entry) const;
+  void add_entry(const Key& key, Entry entry, const std::vector<ChangeKey>& changes);
+  [[nodiscard]] bool has_evicted_higher_claim(const Key& key, std::string_view mutation) const;
+  [[nodiscard]] bool is_evicted(const Key& key) const;
   void record_eviction(const Key& key, const Entry& entry);
   void remove_old_entries();
 

@@ -21,6 +21,7 @@ Version get_start_version(const Operation& operation) {
 }
 
 ClockMicros get_concurrency_micros(const Operation& operation) {
+  if (operation.is_overtaken()) return 0;
   return kConcurrencyWindow.count() / (operation.is_in_ramp() ? 2 : 1);
 }
 

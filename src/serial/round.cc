@@ -203,6 +203,9 @@ class Round : public std::enable_shared_from_this<Round> {
       const Operation& operation = pending.operation;
       if (operation.mutation().empty()) continue;
       *partition.add_footprints() = find_used_cells(operation);
+      Barrier::Start& start = *partition.add_starts();
+      start.set_clock_micros(get_start_version(operation).clock_micros);
+      start.set_has_claim(operation.min_start_micros() != 0);
       if (operation.removed_element_hashes().empty()) continue;
       Barrier::Removal& removal = *partition.add_conditional_removals();
       removal.set_start_version(encode_version(get_start_version(operation)));
@@ -216,7 +219,10 @@ class Round : public std::enable_shared_from_this<Round> {
     if (!on_done_) return;
     if (raised.replies.empty()) return join_first_phase(PhaseResult::kNoQuorum);
     unsettled_cells_.Clear();
-    for (const AcceptorReply& reply : raised.replies) merge_footprints(unsettled_cells_, reply.reserved_cells());
+    for (const AcceptorReply& reply : raised.replies) {
+      merge_footprints(unsettled_cells_, reply.reserved_cells());
+      overtaken_starts_.insert(reply.overtaken_start_micros().begin(), reply.overtaken_start_micros().end());
+    }
     pass_barrier(get_client(), input_.shard_id, barrier, raised,
                  [this, self = shared_from_this()](const absl::StatusOr<CellsByPartition>& batch_cells) {
                    if (!on_done_) return;
@@ -433,7 +439,7 @@ class Round : public std::enable_shared_from_this<Round> {
   void check_write_order(size_t index, StatusCallback on_checked) {
     const Operation& operation = input_.operations[index].operation;
     if (operation.mutation().empty() || !is_undecided(index)) return on_checked(absl::OkStatus());
-    if (would_undo_removal(operation)) {
+    if (overtaken_starts_.contains(get_start_version(operation).clock_micros) || would_undo_removal(operation)) {
       evaluations_[index].order = OrderCheck::kSuperseded;
       return on_checked(absl::OkStatus());
     }
@@ -713,7 +719,8 @@ class Round : public std::enable_shared_from_this<Round> {
   PhaseResult second_read_result_{};
   bool is_partition_idle_ = false;
   std::optional<replication::PartitionHash> barrier_partition_;  // Set if a barrier replaces both strong reads.
-  Footprint unsettled_cells_;  // Those that lower writes may change in spite of the barrier.
+  Footprint unsettled_cells_;               // Those that lower writes may change in spite of the barrier.
+  std::set<ClockMicros> overtaken_starts_;  // See AcceptorReply.overtaken_start_micros.
   const MonotonicTime start_time_ = environment_.scheduler.get_time();
   LatestStarts latest_starts_;           // Of the earlier decisions.
   std::vector<Evaluation> evaluations_;  // By index in input_.operations.

@@ -281,6 +281,7 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   operation.mutable_removed_element_hashes()->Add(request.removed_element_hashes.begin(),
                                                   request.removed_element_hashes.end());
   operation.set_min_start_micros(request.min_start_micros);
+  operation.set_is_overtaken(request.is_overtaken);
   operation.set_is_in_ramp(times.is_in_ramp);
   operation.set_fence_micros(request.fence_micros);
   operation.set_needs_idle_partition(request.needs_idle_partition);

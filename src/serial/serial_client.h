@@ -26,7 +26,8 @@ struct SerialRequest {
   bool needs_idle_partition = false;
   ElementHashes stored_element_hashes;  // These two are of a write.
   ElementHashes removed_element_hashes;
-  ClockMicros min_start_micros = 0;  // See Operation.
+  ClockMicros min_start_micros = 0;  // For these two, see Operation.
+  bool is_overtaken = false;
 };
 
 struct SerialResult {

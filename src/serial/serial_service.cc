@@ -17,7 +17,7 @@ void SerialService::handle_call(replication::LocalReplica& replica, NodeId calle
     answer.set_is_idle(proposer_.is_idle(replica.get_shard_id(), request.instance_key()));
     return reply(answer.SerializeAsString());
   }
-  if (request.has_claim()) return handle_claim(replica, tables_, request.claim(), std::move(reply));
+  if (request.has_claim()) return handle_claim(replica, tables_, std::move(request), std::move(reply));
   if (request.has_reservation()) return handle_reservation(replica, tables_, std::move(request), std::move(reply));
   if (request.has_barrier()) return handle_barrier(replica, tables_, std::move(request), std::move(reply));
   switch (request.call_case()) {

@@ -4,7 +4,7 @@ import time
 
 from support.cluster import BINARY, LocalCluster
 from support.item_table import create_item_table, make_delete, make_insert, make_select, run_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.releases import start_old_cluster
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome
 
@@ -36,9 +36,8 @@ def run_inverted_writes(cluster: LocalCluster, keys: range, insert_index: int, d
         return [key for key, (_, future) in zip(keys, deletes, strict=True) if get_outcome(future) == ACKNOWLEDGED]
 
 
-@mark_open_bug("K1466")
 def test_insert_does_not_undo_later_delete_beside_old_acceptor(new_cluster: LocalCluster) -> None:
-    """Node 0 is the nearest peer of both others, so it is the only acceptor that their quorums share."""
+    """Node 0 is the nearest peer of both others, so it is the only acceptor that two quorums would share."""
     cluster = new_cluster
     start_old_cluster(cluster, wan="reference")
     cluster.restart_nodes(*UPGRADED_INDEXES, binary=BINARY)

@@ -233,7 +233,7 @@ class ConditionalExecution final : public Execution {
     }
     stamp_mutation(part.mutation, min_version);
     co_return co_await await_callback<bool>([&](auto on_done) {
-      context_.database.rule_out_overwrites(std::move(part), replication::ReadLevel::kStrong,
+      context_.database.rule_out_overwrites(assigned_, part, replication::ReadLevel::kStrong,
                                             /*min_backdated_micros=*/UINT64_MAX, std::move(on_done));
     });
   }
@@ -262,6 +262,7 @@ class ConditionalExecution final : public Execution {
       request.removed_element_hashes = partition.removed_element_hashes;
     }
     if (assigned_.has_uncertain_arrival()) request.min_start_micros = assigned_.min_version_micros;
+    request.is_overtaken = assigned_.start.is_overtaken;
     co_return co_await decide_request(request);
   }
 

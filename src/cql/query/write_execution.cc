@@ -494,7 +494,7 @@ class WriteExecution final : public Execution {
     for (PartitionWrite& partition : get_partitions()) {
       if (!partition.index_probe) continue;
       context_.database.rule_out_overwrites(
-          finish_part(partition, *partition.index_probe, max_concurrent_version), list_read_level_,
+          assigned_, finish_part(partition, *partition.index_probe, max_concurrent_version), list_read_level_,
           find_min_backdated_micros(partition),
           operations_.make_callback([&](bool is_unchanged) { are_unchanged &= is_unchanged; }));
     }

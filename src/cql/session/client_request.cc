@@ -13,6 +13,12 @@
 #include "cql/session/request_recorder.h"
 
 namespace tidemark::cql {
+namespace {
+
+// No node accepts a write of this age.
+constexpr Duration kRetryExclusionAge = clock::kMaxWriteAge + 2 * clock::kMaxTimelyAge;
+
+}  // namespace
 
 ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const FrameHeader& header,
                              std::string_view body)
@@ -40,6 +46,7 @@ void ClientRequest::set_statement(CompiledPointer compiled) {
   statement = std::move(compiled);
   profile = &statement->profile;
   may_be_write = statement->dml != nullptr && !statement->dml->is_select();
+  stamp.classify_request(may_be_write);
 }
 
 void ClientRequest::set_footprint(Footprint footprint) {
@@ -248,7 +255,17 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   }
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
-  if (!status.ok() && get_error_code(status) == ErrorCode::kWriteTimeout) stamp.retain_write();
+  if (!status.ok() && get_error_code(status) == ErrorCode::kWriteTimeout) {
+    stamp.retain_write();
+    // The search of a refused write's retry would miss this write, so that retry must be too old.
+    if (write_id_ != 0) {
+      loop.scheduler.schedule_task(std::max<Duration>(kRetryExclusionAge - stamp.get_age(), Duration::zero()),
+                                   [weak_client = std::weak_ptr(client), id = std::exchange(write_id_, 0)] {
+                                     if (const auto state = weak_client.lock())
+                                       state->unanswered_writes.remove_write(id);
+                                   });
+    }
+  }
   if (write_id_ != 0) client->unanswered_writes.remove_write(write_id_);
   RequestSequencer::Result result;
   if (statement != nullptr && statement->schema_statement != nullptr) {

@@ -75,6 +75,7 @@ bool shed_statement(ClientState& client, const FrameHeader& header, std::string_
     return frame;
   }();
   client.send_prebuilt_frame(header.stream_id, kFrame);
+  if (!is_retry) client.stamper.record_shed_request(timestamp_micros);
   record_refusal(client.loop, tenant);
   return true;
 }

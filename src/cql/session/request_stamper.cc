@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "cql/error.h"
 #include "cql/query/outcome_error.h"
+#include "model/logical_counter.h"
 
 namespace tidemark::cql {
 namespace {
@@ -66,7 +67,16 @@ std::optional<clock::AssignedVersion> RequestStamp::get_version() {
   if (!version_ || !version_->is_dated) return std::nullopt;
   const bool is_held = version_->release_time > version_->assignment_time &&
                        version_->release_time > stamper_.database_.get_hardware_time();
-  return is_held ? std::nullopt : version_;
+  if (is_held) return std::nullopt;
+  std::optional<clock::AssignedVersion> assigned = version_;
+  if (follows_tied_write_ && assigned->is_ranked) assigned->version.logical_counter |= kFollowerRank;
+  return assigned;
+}
+
+void RequestStamp::classify_request(bool may_be_write) {
+  if (group_ == nullptr || std::exchange(is_classified_, true)) return;
+  follows_tied_write_ = group_index_ > group_->leading_read_count;
+  if (!may_be_write && !follows_tied_write_) ++group_->leading_read_count;
 }
 
 absl::StatusOr<Duration> RequestStamp::check_timestamp(bool is_write) {
@@ -129,8 +139,14 @@ void RequestStamper::add_request(RequestStamp& stamp) {
   if (const std::optional<int64_t>& timestamp_micros = stamp.timestamp_micros_) {
     min_age_ = std::min(min_age_, std::max(stamp.get_arrival_age(), Duration::zero()));
     std::unique_ptr<TimestampGroup>& group = groups_[*timestamp_micros];
-    if (group == nullptr) group.reset(new TimestampGroup{*timestamp_micros});
+    if (group == nullptr) {
+      group.reset(new TimestampGroup{*timestamp_micros});
+      if (*timestamp_micros == last_write_timestamp_micros_ || *timestamp_micros == last_shed_timestamp_micros_)
+        group->request_count = 1;
+    }
     stamp.group_ = group.get();
+    stamp.group_index_ = group->request_count++;
+    stamp.follows_tied_write_ = stamp.group_index_ > group->leading_read_count;
     ++stamp.group_->reference_count;
   }
   stamp.request_index_ = ++request_count_;
@@ -142,8 +158,16 @@ void RequestStamper::add_request(RequestStamp& stamp) {
   stamp.waiting_position_ = waiting_stamps_.insert(waiting_stamps_.end(), &stamp);
 }
 
+void RequestStamper::record_shed_request(std::optional<int64_t> timestamp_micros) {
+  if (!timestamp_micros) return;
+  if (const auto group = groups_.find(*timestamp_micros); group != groups_.end()) ++group->second->request_count;
+  last_shed_timestamp_micros_ = *timestamp_micros;
+}
+
 void RequestStamper::release_group(TimestampGroup& group) {
   if (--group.reference_count != 0) return;
+  if (group.request_count > group.leading_read_count && group.timestamp_micros >= last_timestamp_micros_)
+    last_write_timestamp_micros_ = group.timestamp_micros;
   groups_.erase(int64_t{group.timestamp_micros});
   if (groups_.empty() && groups_.capacity() > kMaxIdleGroupCapacity) groups_.rehash(0);
 }
@@ -190,6 +214,7 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   if (!stamp.version_) return false;
   if (!stamp.version_->is_dated) return true;
   const ClockMicros version_micros = stamp.version_->version.clock_micros;
+  stamp.version_->start.is_overtaken = version_micros < max_version_micros_;
   max_version_micros_ = std::max(max_version_micros_, version_micros);
   if (!timestamp_micros && stamp.get_arrival_age() > Duration::zero()) {
     const ClockMicros interval_micros = stamp.get_arrival_age() / std::chrono::microseconds(1);

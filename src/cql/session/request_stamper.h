@@ -22,6 +22,8 @@ class RequestStamper;
 struct TimestampGroup {
   int64_t timestamp_micros = 0;
   size_t reference_count = 0;
+  size_t request_count = 0;       // Includes one for the writes of a previous group with this timestamp.
+  size_t leading_read_count = 0;  // The first requests are known not to be writes.
   bool has_timely_request = false;
   OrderedWrites writes;
 };
@@ -41,6 +43,10 @@ class RequestStamp {
   // Returns nullopt until the version clock is synchronized and the timestamp's time has come, and then always the same
   // version. A request never has one if its timestamp is refused, or it started before the first synchronization.
   std::optional<clock::AssignedVersion> get_version();
+
+  // Call before the request is executed. Unless the earlier ones with its timestamp are known not to be writes by the
+  // first call, or without one by its arrival, its version has kFollowerRank.
+  void classify_request(bool may_be_write);
 
   // Returns the error for a refused timestamp, or how long the request must still be held because its timestamp is
   // ahead. `is_write` selects the kind of a timeout.
@@ -72,6 +78,9 @@ class RequestStamp {
   clock::TimestampVerdict verdict_ = clock::TimestampVerdict::kUndecided;  // Final once the stamp does not wait.
   uint64_t request_index_ = 0;
   TimestampGroup* group_ = nullptr;  // Null without a timestamp.
+  size_t group_index_ = 0;
+  bool is_classified_ = false;
+  bool follows_tied_write_ = false;
   // It is a first attempt, and was stamped before the arrival of an earlier request that has no timestamp.
   bool precedes_unstamped_request_ = false;
   bool has_ordered_write_ = false;
@@ -94,6 +103,8 @@ class RequestStamper {
            *timestamp_micros <
                last_timestamp_micros_ + (arrival_time - last_start_time_ - clock::kMaxTimelyAge) / microseconds(1);
   }
+  // Call for a request that is refused without a RequestStamp.
+  void record_shed_request(std::optional<int64_t> timestamp_micros);
   // See RequestStart::is_retry.
   [[nodiscard]] bool is_retry(std::optional<int64_t> timestamp_micros) const {
     return timestamp_micros &&
@@ -129,6 +140,8 @@ class RequestStamper {
   ClockMicros last_version_micros_ = 0;
   MonotonicTime last_start_time_;
   int64_t last_timely_timestamp_micros_ = 0;
+  int64_t last_write_timestamp_micros_ = 0;  // Of the last possible write and first attempt that is in no group.
+  int64_t last_shed_timestamp_micros_ = 0;
   ClockMicros max_version_micros_ = 0;
   ClockMicros max_lower_bound_micros_ = 0;   // Of AssignedVersion::get_min_version.
   std::list<RequestStamp*> waiting_stamps_;  // Those without a verdict or version, in the order of arrival.

@@ -32,7 +32,6 @@ class ReplicaSlot final : public LocalReplica {
   void log_barrier(ClockMicros version_micros, Task on_done) override {
     replica_->log_barrier(version_micros, std::move(on_done));
   }
-  void record_barrier(ClockMicros version_micros) override { get_state().streams.record_barrier(version_micros); }
   [[nodiscard]] ClockMicros get_inherited_barrier_micros() const override {
     return get_state().streams.get_inherited_barrier_micros();
   }

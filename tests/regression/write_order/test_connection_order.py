@@ -7,6 +7,7 @@ from concurrent.futures import Future
 from typing import Any
 
 import pytest
+from cassandra import ConsistencyLevel
 
 from support.cluster import LocalCluster, open_cluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
@@ -163,16 +164,17 @@ def test_retry_of_refused_write_is_not_lost(shared_cluster: LocalCluster, is_del
 
 
 def test_retry_of_delete_does_not_undo_tied_insert(shared_cluster: LocalCluster) -> None:
-    """K1270. If the INSERT reaches the replicas first, the DELETE that precedes it is refused, and is then retried."""
+    """K1270. The first attempt of the DELETE fails, here for its consistency level, and the INSERT follows it."""
     with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[1]) as other_client:
         timestamp_micros = get_wall_micros()
+        assert get_outcome(client.send_statement(make_delete(720), ConsistencyLevel.SERIAL, timestamp_micros)) != ACKNOWLEDGED
         client.execute_statement(make_insert(720, "last"), timestamp_micros=timestamp_micros)
         get_outcome(other_client.send_statement(make_delete(720), timestamp_micros=timestamp_micros))
     check_promise(run_statement(shared_cluster, 0, make_select(720)), [("last",)], "the row after the retry")
 
 
-@mark_open_bug("K1273")
 def test_overlapping_attempt_does_not_undo_write_with_its_timestamp(shared_cluster: LocalCluster) -> None:
+    """K1273."""
     with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[0]) as other_client:
         for key in range(800, 805):
             timestamp_micros = get_wall_micros(0.8)  # All three attempts are held, and thus timely.

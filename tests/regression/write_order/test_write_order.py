@@ -4,7 +4,6 @@ import struct
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
-from functools import partial
 
 import pytest
 from cassandra import ConsistencyLevel
@@ -19,11 +18,8 @@ from support.item_table import (
     start_item_cluster,
 )
 from support.native_client import ErrorCode, Opcode, encode_long_string
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
-from support.waiting import wait_until
-
-MAX_TIMELY_AGE_MICROS = 25_000  # timely_age_ms, less a margin for the difference of the cluster time.
 
 
 @pytest.fixture(scope="module")
@@ -173,67 +169,35 @@ def test_write_that_a_newer_one_has_overtaken_is_refused(shared_cluster: LocalCl
     check_promise(run_statement(shared_cluster, 1, make_select(17)), [("newer",)], "the value")
 
 
-def try_tied_delete(
-    deleter: StampedClient, inserter: StampedClient, key: int, is_insert_late: bool, may_repeat: bool
-) -> bool:
-    """Sends a DELETE and an INSERT with one timestamp.
-
-    Returns False if `may_repeat` is set and a measured stall explains a refused DELETE.
-    """
-    timestamp_micros = get_wall_micros()
-    # Release 0.5 raised the version of each further request with the same timestamp.
-    for _ in range(3):
-        send_read(inserter, timestamp_micros)
-    deletion = deleter.send_statement(make_delete(key), timestamp_micros=timestamp_micros)
-    # This read follows the DELETE to its replica, so the time of its answer bounds the DELETE's age there.
-    probe = deleter.send_statement(make_select(key), ConsistencyLevel.LOCAL_ONE, timestamp_micros)
-    if is_insert_late:
-        deletion.result(30)  # Nothing can overtake it.
-    insertion = inserter.send_statement(make_insert(key, "tied"), timestamp_micros=timestamp_micros)
-    get_outcome(probe)
-    max_age_micros = get_wall_micros() - timestamp_micros
-    get_outcome(insertion)
-    outcome = get_outcome(deletion)
-    if may_repeat and max_age_micros > MAX_TIMELY_AGE_MICROS and "was delayed" in str(outcome):
-        return False  # K1277: the INSERT has overtaken a late DELETE.
-    check_promise(outcome, ACKNOWLEDGED, f"the answer to a DELETE with max_age_micros={max_age_micros}")
-    return True
-
-
-def check_tied_deletes(cluster: LocalCluster, is_insert_late: bool, may_repeat: bool) -> None:
-    keys = range(100, 112)
-    with ExitStack() as stack:
-        clients = [stack.enter_context(StampedClient(node)) for node in cluster.nodes]
-        for key in keys:
-            deleter, inserter = clients[key % 3], clients[(key + 1 + key // 3 % 2) % 3]
-            try_pair = partial(try_tied_delete, deleter, inserter, key, is_insert_late, may_repeat)
-            wait_until(try_pair, f"key {key} is deleted")
-    check_promise([key for key in keys if run_statement(cluster, 0, make_select(key))], [], "the deleted rows")
-
-
 @pytest.mark.parametrize("is_insert_late", [False, True])
 def test_delete_beats_insert_with_the_same_timestamp(shared_cluster: LocalCluster, is_insert_late: bool) -> None:
     """K381. The two use different nodes, or the insert follows the delete's answer as a speculative attempt does."""
-    check_tied_deletes(shared_cluster, is_insert_late, may_repeat=not is_insert_late)
+    keys = range(100, 112)
+    with ExitStack() as stack:
+        clients = [stack.enter_context(StampedClient(node)) for node in shared_cluster.nodes]
+        for key in keys:
+            deleter, inserter = clients[key % 3], clients[(key + 1 + key // 3 % 2) % 3]
+            timestamp_micros = get_wall_micros()
+            # Release 0.5 raised the version of each further request with the same timestamp.
+            for _ in range(3):
+                send_read(inserter, timestamp_micros)
+            deletion = deleter.send_statement(make_delete(key), timestamp_micros=timestamp_micros)
+            if is_insert_late:
+                deletion.result(30)
+            get_outcome(inserter.send_statement(make_insert(key, "tied"), timestamp_micros=timestamp_micros))
+            deletion.result(30)
+    check_promise([key for key in keys if run_statement(shared_cluster, 0, make_select(key))], [], "the deleted rows")
 
 
-def test_timely_tied_delete_is_never_refused(new_cluster: LocalCluster) -> None:
-    """The largest timely_age_ms keeps a stall of the machine from making a DELETE late."""
-    start_item_cluster(new_cluster, wan="reference", config={"timely_age_ms": 200})
-    for node_index in range(len(new_cluster.nodes)):
-        open_calibrated_client(new_cluster, node_index).close()
-    check_tied_deletes(new_cluster, is_insert_late=False, may_repeat=False)
-
-
-@mark_open_bug("K1277")
 def test_late_delete_beats_insert_with_the_same_timestamp(shared_cluster: LocalCluster) -> None:
-    """Release 0.6 acknowledged this DELETE."""
+    """K1277. The reads that precede the INSERT on its connection are no attempts of the DELETE."""
     with StampedClient(shared_cluster.nodes[0]) as deleter, StampedClient(shared_cluster.nodes[1]) as inserter:
         timestamp_micros = get_wall_micros()
+        for _ in range(3):
+            send_read(inserter, timestamp_micros)
         inserter.execute_statement(make_insert(112, "tied"), timestamp_micros=timestamp_micros)
         time.sleep(0.2)
         outcome = get_outcome(deleter.send_statement(make_delete(112), timestamp_micros=timestamp_micros))
-    assert outcome == ACKNOWLEDGED or "was delayed" in str(outcome)
     check_promise(outcome, ACKNOWLEDGED, "the answer to the late DELETE")
     assert run_statement(shared_cluster, 0, make_select(112)) == []
 

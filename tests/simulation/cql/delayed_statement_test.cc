@@ -2,6 +2,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "simulation/cql/scripted_calls.h"
+#include "simulation/slow_faults.h"
 #include "support/open_bugs.h"
 
 namespace tidemark::simulation::application {
@@ -428,6 +429,116 @@ TEST_F(DelayedStatementTest, ReservationOfPausedCoordinatorFailsNoLaterStatement
   }
 }
 
+// K1501. The batch overwrites all that the late write changes, but has read the list without it.
+TEST_F(DelayedStatementTest, LateDeletionIsNotSupersededByUpdateByIndex) {
+  for (const std::string initial_value : {"[1, 2]", "l + [1, 2]"}) {
+    execute_statement("DELETE l FROM {table} WHERE {row}");
+    execute_statement("UPDATE {table} SET l = " + initial_value + " WHERE {row}");
+    Request deletion = make_request("DELETE l FROM {table} WHERE {row}");
+    deletion.timestamp_micros = deletion.timestamp_micros.value_or(0) - 500'000;
+    const Call& call = start_call(kWest, deletion);
+    simulator_.run_for(200ms);
+    execute_statement(
+        "BEGIN BATCH UPDATE {table} SET l[1] = 7 WHERE {row}; UPDATE {table} SET l = [8] WHERE {row}; APPLY BATCH");
+    wait_for_calls();
+    EXPECT_EQ(call.get_outcome(), Outcome::kRefused) << initial_value << call.describe_call();
+  }
+}
+
+// K1475. The first call is sent 5 ms after the second, as after a PREPARE.
+TEST_F(DelayedStatementTest, OvertakenConditionalWriteDoesNotUndoLaterCall) {
+  for (const std::string condition : {"", " IF EXISTS"}) {
+    execute_statement("INSERT INTO {table} (k, c, a) VALUES ({key}, 0, 0)");
+    const Request first = make_request("UPDATE {table} SET a = 1 WHERE {row} IF EXISTS");
+    simulator_.run_for(1ms);
+    const Call& second = start_call(kEast, make_request("UPDATE {table} SET a = 2 WHERE {row}" + condition));
+    simulator_.run_for(5ms);
+    start_call(kEast, first);
+    wait_for_calls();
+    ASSERT_EQ(second.get_outcome(), Outcome::kSuccess) << second.describe_call();
+    EXPECT_THAT(read_column("a"), ElementsAre(2)) << condition;
+  }
+}
+
+// The connection's first request without a timestamp stands for the PREPARE.
+TEST_F(DelayedStatementTest, ConditionalWriteAfterPreparationDoesNotUndoCallOnAnotherNode) {
+  execute_statement("INSERT INTO {table} (k, c, a) VALUES ({key}, 0, 0)");
+  const Request first = make_request("UPDATE {table} SET a = 1 WHERE {row} IF EXISTS");
+  simulator_.run_for(1ms);
+  const Call& second = start_call(kWest, make_request("UPDATE {table} SET a = 2 WHERE {row}"));
+  simulator_.run_for(10ms);
+  start_call(kEast, {.statements = {{"SELECT key FROM system.local"}}}, Call::Stamping::kOmitted);
+  start_call(kEast, first);
+  wait_for_calls();
+  ASSERT_EQ(second.get_outcome(), Outcome::kSuccess) << second.describe_call();
+  EXPECT_THAT(read_column("a"), ElementsAre(2));
+}
+
+// Nothing distinguishes the first call from that of another client, which may be ordered after the second.
+TEST_F(DelayedStatementTest, DelayedConditionalWriteDoesNotUndoCallOnAnotherNode) {
+  execute_statement("INSERT INTO {table} (k, c, a) VALUES ({key}, 0, 0)");
+  const Request first = make_request("UPDATE {table} SET a = 1 WHERE {row} IF EXISTS");
+  simulator_.run_for(1ms);
+  const Call& second = start_call(kWest, make_request("UPDATE {table} SET a = 2 WHERE {row}"));
+  simulator_.run_for(10ms);
+  start_call(kEast, first);
+  wait_for_calls();
+  ASSERT_EQ(second.get_outcome(), Outcome::kSuccess) << second.describe_call();
+  test::expect_open_bug("K1475", read_column("a") == Value{2});
+}
+
+// The attempts of the first two calls reach the west in their order, and get the rank of the third.
+TEST_F(DelayedStatementTest, OverlappingAttemptsDoNotUndoThirdWriteWithTheirTimestamp) {
+  std::vector<Request> writes;
+  for (const std::string value : {"1", "2", "3"})
+    writes.push_back(make_request("UPDATE {table} SET a = " + value + " WHERE {row}"));
+  for (const Request& write : writes) start_call(kEast, write);
+  const Call& last = calls_.back();
+  simulator_.run_for(5ms);
+  // Other calls of the connection with that timestamp raise its event loop's sequence number.
+  for (int index = 0; index < 100; ++index) start_call(kWest, writes[0]);
+  start_call(kWest, writes[1]);
+  wait_for_calls();
+  ASSERT_EQ(last.get_outcome(), Outcome::kSuccess) << last.describe_call();
+  test::expect_open_bug("K1273", read_column("a") == Value{3});
+}
+
+// K1276
+TEST_F(DelayedStatementTest, RetryOfRefusedWriteDoesNotLoseToTimedOutDelete) {
+  execute_statement("UPDATE {table} SET a = 0 WHERE {row}", kEurope);
+  for (const int other : {kEast, kWest}) {
+    cluster_.network.set_blocked(NodeId{kEurope + 1}, static_cast<NodeId>(other + 1), true);
+    cluster_.network.set_blocked(static_cast<NodeId>(other + 1), NodeId{kEurope + 1}, true);
+  }
+  const Request insert = make_request("UPDATE {table} SET a = 1 WHERE {row}");
+  start_call(kEurope, make_request("DELETE FROM {table} WHERE {row}"));
+  ASSERT_EQ(run_attempt(kEurope, insert).get_outcome(), Outcome::kRefused);
+  const Call& retry = run_attempt(kEast, insert);
+  cluster_.network.unblock_all();
+  simulator_.run_for(10s);
+  EXPECT_TRUE(retry.get_outcome() != Outcome::kSuccess || read_column("a") == Value{1}) << retry.describe_call();
+}
+
+TEST_F(DelayedStatementTest, LateWritesOfTwoClientsWithOneTimestampSucceed) {
+  const Request first = make_request("UPDATE {table} SET a = 1 WHERE {row}");
+  const Request second = make_request("UPDATE {table} SET a = 2 WHERE {row}");
+  simulator_.run_for(100ms);
+  execute_request(first);
+  test::expect_open_bug("K1277", run_attempt(kWest, second).get_outcome() == Outcome::kSuccess);
+}
+
+TEST_F(DelayedStatementTest, PipelinedUpdatesByIndexNearExpirySucceed) {
+  execute_statement("UPDATE {table} USING TTL 8 SET l = [1, 2, 3] WHERE {row}");
+  std::vector<const Call*> calls;
+  for (const std::string index : {"0", "1", "2"}) {
+    calls.push_back(&start_call(kEast, make_request("UPDATE {table} SET l[" + index + "] = 9 WHERE {row}")));
+    simulator_.run_for(1ms);
+  }
+  wait_for_calls();
+  test::expect_open_bug(
+      "K1305", std::ranges::all_of(calls, [](const Call* call) { return call->get_outcome() == Outcome::kSuccess; }));
+}
+
 // Calls without a timestamp that wait in a paused node. A read behind each makes its arrival an interval.
 class UncertainArrivalTest : public DelayedStatementTest {
  protected:
@@ -510,6 +621,90 @@ TEST_F(UncertainArrivalTest, WriteDoesNotUndoLaterOneOfAnotherPausedNode) {
   EXPECT_GE(acknowledged_count, 4);
 }
 
+// K1307. The later write is logged before the claim, and commits only after its search.
+TEST_F(UncertainArrivalTest, WriteDoesNotUndoLaterOneThatAwaitsSync) {
+  int acknowledged_count = 0;
+  for (const int second_node : {kEast, kWest, kEurope}) {
+    for (const Duration sync_duration : {200ms, 300ms, 400ms, 500ms}) {
+      execute_statement("UPDATE {table} SET a = 0 WHERE {row}");
+      for (const auto& node : cluster_.nodes) slow_down_disk(cluster_, node->get_id(), sync_duration);
+      pause_node(kEurope, 230ms);
+      start_unstamped(kEurope, "UPDATE {table} SET a = 1 WHERE {row}");
+      simulator_.run_for(200ms);
+      const Call& second = start_call(second_node, make_request("UPDATE {table} SET a = 2 WHERE {row}"));
+      simulator_.run_for(10ms);
+      extend_interval(kEurope);
+      wait_for_calls();
+      for (const auto& node : cluster_.nodes) slow_down_disk(cluster_, node->get_id());
+      simulator_.run_for(3s);
+      if (second.get_outcome() != Outcome::kSuccess) continue;
+      ++acknowledged_count;
+      EXPECT_THAT(read_column("a"), ElementsAre(2)) << "node=" << second_node << " sync_ms=" << sync_duration / 1ms;
+    }
+  }
+  EXPECT_GE(acknowledged_count, 8);
+}
+
+// K1460. The ballot of the later write follows the claim, and precedes the ballot of the claimed one.
+TEST_F(UncertainArrivalTest, ConditionalWriteDoesNotUndoLaterStampedOne) {
+  int acknowledged_count = 0;
+  for (const int second_node : {kEast, kEurope}) {
+    for (Duration second_pause = 320ms; second_pause <= 720ms; second_pause += 40ms) {
+      execute_statement("UPDATE {table} SET a = 0 WHERE {row}");
+      pause_node(kEurope, 400ms);
+      if (second_node != kEurope) pause_node(second_node, second_pause);
+      const Call& first = start_unstamped(kEurope, "UPDATE {table} SET a = 1 WHERE {row} IF EXISTS");
+      simulator_.run_for(200ms);
+      const Call& second = start_call(second_node, make_request("UPDATE {table} SET a = 2 WHERE {row} IF EXISTS"));
+      simulator_.run_for(100ms);
+      extend_interval(kEurope);
+      wait_for_calls();
+      simulator_.run_for(3s);
+      acknowledged_count += first.get_outcome() == Outcome::kSuccess || second.get_outcome() == Outcome::kSuccess;
+      if (second.get_outcome() != Outcome::kSuccess) continue;
+      EXPECT_THAT(read_column("a"), ElementsAre(2)) << "node=" << second_node << " pause_ms=" << second_pause / 1ms;
+    }
+  }
+  EXPECT_GE(acknowledged_count, 11);
+}
+
+// K1500. The second write of the connection searches after the first has overwritten the other connection's.
+TEST_F(UncertainArrivalTest, WriteDoesNotUndoLaterOneThatItsPredecessorHides) {
+  pause_node(kEurope, 600ms);
+  const Call& first = start_unstamped(kEurope, "UPDATE {table} SET a = 1, l = l + [9] WHERE {row}");
+  start_unstamped(kEurope, "UPDATE {table} SET a = 2, l = l - [9] WHERE {row}");
+  simulator_.run_for(200ms);
+  execute_statement("UPDATE {table} SET a = 1 WHERE {row}");
+  extend_interval(kEurope);
+  wait_for_calls();
+  ASSERT_EQ(first.get_outcome(), Outcome::kSuccess) << first.describe_call();
+  EXPECT_THAT(read_column("a"), ElementsAre(1));
+}
+
+// K1308
+TEST_F(UncertainArrivalTest, EditByIndexFollowsAssignmentOfItsConnection) {
+  pause_node(kEurope, 300ms);
+  std::vector<const Call*> calls;
+  for (const std::string assignment : {"l = [1, 2]", "l[0] = 3", "l = [0] + l", "l[2] = 4"})
+    calls.push_back(&start_unstamped(kEurope, "UPDATE {table} SET " + assignment + " WHERE {row}"));
+  simulator_.run_for(200ms);
+  extend_interval(kEurope);
+  wait_for_calls();
+  for (const Call* call : calls) EXPECT_EQ(call->get_outcome(), Outcome::kSuccess) << call->describe_call();
+  EXPECT_THAT(read_column("l"), ElementsAre(0, 3, 4));
+}
+
+TEST_F(UncertainArrivalTest, WriteSucceedsBesideStoppedReplica) {
+  cluster_.nodes[kWest]->crash_node(/*loses_power=*/false);
+  pause_node(kEurope, 300ms);
+  const Call& call = start_unstamped(kEurope, "UPDATE {table} SET a = 1 WHERE {row}");
+  simulator_.run_for(200ms);
+  extend_interval(kEurope);
+  wait_for_calls();
+  EXPECT_EQ(call.get_outcome(), Outcome::kSuccess) << call.describe_call();
+}
+
+// K1460
 TEST_F(UncertainArrivalTest, WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim) {
   cluster_.network.set_blocked(NodeId{kEurope + 1}, NodeId{kWest + 1}, true);
   pause_node(kEurope, 400ms);
@@ -521,7 +716,7 @@ TEST_F(UncertainArrivalTest, WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim
   extend_interval(kEurope);
   wait_for_calls();
   cluster_.network.unblock_all();
-  test::expect_open_bug("K1460", second.get_outcome() != Outcome::kSuccess || read_column("a") == Value{2});
+  EXPECT_TRUE(second.get_outcome() != Outcome::kSuccess || read_column("a") == Value{2});
 }
 
 // K1461. The removal finds no element, so its claim has no cells.
@@ -621,7 +816,7 @@ TEST_F(UncertainArrivalTest, WriteSucceedsAfterRefutedConditionalWrite) {
   test::expect_open_bug("K1465", second.get_outcome() == Outcome::kSuccess);
 }
 
-// The removal finds no element at the end of its interval, so it claims no cells.
+// K1467. The removal finds no element at the end of its interval, so it changes no cells.
 TEST_F(UncertainArrivalTest, RemovalPrecedesLaterUpdateByIndex) {
   execute_statement("UPDATE {table} SET l = [1, 2] WHERE {row}");
   pause_node(kEurope, 800ms);
@@ -630,7 +825,7 @@ TEST_F(UncertainArrivalTest, RemovalPrecedesLaterUpdateByIndex) {
   execute_statement("UPDATE {table} SET l[0] = 7 WHERE {row}");
   extend_interval(kEurope);
   wait_for_calls();
-  test::expect_open_bug("K1467", removal.get_outcome() != Outcome::kSuccess || read_column("l") == Value{7});
+  EXPECT_TRUE(removal.get_outcome() != Outcome::kSuccess || read_column("l") == Value{7});
 }
 
 TEST_F(UncertainArrivalTest, ConditionalAppendPrecedesLaterAppend) {
@@ -640,7 +835,7 @@ TEST_F(UncertainArrivalTest, ConditionalAppendPrecedesLaterAppend) {
   execute_statement("UPDATE {table} SET l = l + [3] WHERE {row}");
   extend_interval(kEurope);
   wait_for_calls();
-  test::expect_open_bug("K1467", append.get_outcome() != Outcome::kSuccess || read_column("l") == Value{1, 2, 3});
+  EXPECT_TRUE(append.get_outcome() != Outcome::kSuccess || read_column("l") == (Value{1, 2, 3}));
 }
 
 TEST_F(UncertainArrivalTest, WritesThatCommuteSucceed) {

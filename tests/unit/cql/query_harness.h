@@ -78,7 +78,8 @@ class QueryHarness : public Scheduler,
                                                  std::vector<batch::Part> /*parts*/, bool /*is_conditional*/) override {
     co_return replication::Outcome::kSuccess;
   }
-  void rule_out_overwrites(batch::Part /*part*/, replication::ReadLevel /*level*/, ClockMicros /*min_backdated_micros*/,
+  void rule_out_overwrites(const clock::AssignedVersion& /*assigned*/, const batch::Part& /*part*/,
+                           replication::ReadLevel /*level*/, ClockMicros /*min_backdated_micros*/,
                            Callback<bool> on_done) override {
     on_done(true);
   }

@@ -91,8 +91,8 @@ class ClaimTableTest : public testing::Test {
 
   AcceptorReply::ReservationState add_claim(const Claim& claim) { return table_.add_claim(kShardId, claim, 0); }
 
-  [[nodiscard]] bool refuses_write(const Claim& write) const {
-    return table_.refuses_write(kShardId, read_mutation_header(write.mutation()).value(), write.mutation());
+  [[nodiscard]] bool refuses_write(const Claim& write) {
+    return !table_.try_admit_write(kShardId, read_mutation_header(write.mutation()).value(), write.mutation());
   }
 
   test::TaskQueue scheduler_;
@@ -177,6 +177,24 @@ TEST_F(ClaimTableTest, EvictedClaimRefusesOnlyLowerClaimsOfItsRow) {
   EXPECT_EQ(add_claim(make_claim(2, 50, 150, "0", "b")), AcceptorReply::OVERLOADED);
   EXPECT_EQ(add_claim(make_claim(2, 50, 150, "other", "b")), AcceptorReply::GRANTED);
   EXPECT_EQ(add_claim(make_claim(2, 50, 201, "0", "b")), AcceptorReply::GRANTED);
+}
+
+// K1460
+TEST_F(ClaimTableTest, EvictedClaimRefusesOnlyLowerWritesOfItsRow) {
+  for (int index = 0; index < 100; ++index)
+    ASSERT_EQ(add_claim(make_claim(1, 100, 200 + index, std::to_string(index), "a")), AcceptorReply::GRANTED);
+  EXPECT_TRUE(refuses_write(make_claim(2, 0, 150, "0", "b")));
+  EXPECT_FALSE(refuses_write(make_claim(1, 100, 200, "0", "a")));
+  EXPECT_FALSE(refuses_write(make_claim(2, 0, 150, "other", "b")));
+  EXPECT_FALSE(refuses_write(make_claim(2, 0, 201, "0", "b")));
+}
+
+// K1500
+TEST_F(ClaimTableTest, WriteThatEqualsClaimRefusesNextClaimOfItsConnection) {
+  ASSERT_EQ(add_claim(make_claim(1, 100, 200, "row", "a")), AcceptorReply::GRANTED);
+  ASSERT_FALSE(refuses_write(make_claim(2, 0, 150, "row", "a")));
+  EXPECT_EQ(add_claim(make_claim(1, 101, 201, "row", "b")), AcceptorReply::OVERTAKEN);
+  EXPECT_EQ(add_claim(make_claim(1, 151, 202, "row", "b")), AcceptorReply::GRANTED);
 }
 
 TEST_F(ClaimTableTest, UntrackedEvictionRefusesAllLowerClaims) {
