@@ -505,7 +505,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F6](bugs/F6-update-by-index-shifts-after-backdated-write.md) | One update by index overwrites two elements after a write USING TIMESTAMP | partly fixed | `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend`, `BackdatedDeletionTest` |
 | [F7](bugs/F7-delayed-attempt-gets-later-default-ttl.md) | An acknowledged row expires, because a delayed attempt gets a later default TTL | fixed | `DelayedStatementTest.RepeatedWriteDoesNotGetLaterDefaultTtl` |
 | [F8](bugs/F8-conditional-write-undoes-list-removal.md) | A delayed conditional write undoes a later removal from a list | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterRemoval`, `ConditionalAssignmentDoesNotUndoLaterDeletionByIndex` |
-| [F9](bugs/F9-paused-node-dates-unstamped-write-late.md) | A write without a timestamp is dated by a later request's arrival | partly fixed | `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.OnlyUnstampedRequestHasUncertainArrival` |
+| [F9](bugs/F9-paused-node-dates-unstamped-write-late.md) | A write without a timestamp is dated by a later request's arrival | fixed | `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.OnlyUnstampedRequestHasUncertainArrival` |
 | [F10](bugs/F10-evicted-replica-votes-again.md) | An evicted replica votes again, and returns deleted rows | fixed | `EvictionCoversUnannouncedMove` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
 | [F11](bugs/F11-evicted-replica-deletes-last-intact-copy.md) | A returning evicted replica deletes the last intact copy of rows | fixed | `DamagedPeersTest` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
 | [F12](bugs/F12-schema-listing-omits-tables.md) | `system_schema` omits tables without an error | fixed | `CatalogReaderTest.PagesListEveryTableInAnyOrderOfTheCatalogsReplies` |
@@ -608,19 +608,19 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1270](bugs/K1270-retry-of-refused-write-is-lost.md) | The retry of a write that was refused for its connection's order is acknowledged and lost | fixed | `tests/regression/write_order/test_connection_order.py::test_retry_of_refused_write_is_not_lost`, and `test_retry_of_delete_does_not_undo_tied_insert` |
 | [K1271](bugs/K1271-attempt-takes-rank-of-other-partition.md) | A late attempt takes the rank of another partition's write, and undoes a tied write | fixed | `tests/regression/write_order/test_connection_order.py::test_attempt_with_rank_of_other_partition_does_not_undo_tied_write` |
 | [K1272](bugs/K1272-tied-delete-refuses-other-partitions.md) | A DELETE among many writes of one timestamp makes those of other partitions fail | fixed up to 16 | `ConnectionOrderTest.EvictedDeleteRefusesOnlyWritesOfItsPartition` |
-| [K1273](bugs/K1273-overlapping-attempt-undoes-tied-write.md) | An overlapping attempt on another connection can undo a write with its timestamp | open | `tests/regression/write_order/test_connection_order.py::test_overlapping_attempt_does_not_undo_write_with_its_timestamp` |
+| [K1273](bugs/K1273-overlapping-attempt-undoes-tied-write.md) | An overlapping attempt on another connection can undo a write with its timestamp | partly fixed | `tests/regression/write_order/test_connection_order.py::test_overlapping_attempt_does_not_undo_write_with_its_timestamp`; `DelayedStatementTest.OverlappingAttemptsDoNotUndoThirdWriteWithTheirTimestamp` is an expected failure |
 | [K1241](bugs/K1241-busy-admin-port-logs-further-lines.md) | The error for a busy admin port can follow other log lines | fixed | `tests/integration/test_node_process.py::test_startup_errors_take_one_line` |
 | [K1274](bugs/K1274-new-connection-counts-as-closed-one.md) | An attempt on a new connection undoes an acknowledged write with its timestamp | fixed | `tests/regression/write_order/test_connection_order.py::test_new_connection_does_not_count_as_a_closed_one` |
 | [K1275](bugs/K1275-refused-batches-retain-memory.md) | Timed-out writes of many partitions retain memory | fixed | `ConnectionOrderTest.RetainedWriteKeepsOnePositionForItsEvictedPartitions` |
-| [K1276](bugs/K1276-retry-loses-to-timed-out-delete.md) | The retry of a refused write loses to a timed-out `DELETE` with its timestamp | open | none yet |
-| [K1277](bugs/K1277-late-tied-writes-are-refused.md) | Late writes with equal timestamps are refused more often than necessary | open | `tests/regression/write_order/test_write_order.py::test_late_delete_beats_insert_with_the_same_timestamp` |
+| [K1276](bugs/K1276-retry-loses-to-timed-out-delete.md) | The retry of a refused write loses to a timed-out `DELETE` with its timestamp | fixed | `DelayedStatementTest.RetryOfRefusedWriteDoesNotLoseToTimedOutDelete` |
+| [K1277](bugs/K1277-late-tied-writes-are-refused.md) | Late writes with equal timestamps are refused more often than necessary | partly fixed | `tests/regression/write_order/test_write_order.py::test_late_delete_beats_insert_with_the_same_timestamp`; `DelayedStatementTest.LateWritesOfTwoClientsWithOneTimestampSucceed` is an expected failure |
 | [K1290](bugs/K1290-rebuild-waits-for-damaged-source.md) | A rebuild waits 15 s for its damaged source | fixed | `RebuildTurnsToIntactSource` in `tests/simulation/absent_replica_test.cc` |
 | [K1300](bugs/K1300-version-precedes-sending.md) | A write without a timestamp is dated before its sending | fixed | `tests/regression/write_order/test_uncertain_arrival.py` |
 | [K1301](bugs/K1301-first-unstamped-burst-is-refused.md) | An idle node refuses a connection's first pipelined write without a timestamp | fixed | None: the length of a sleep cannot be tested without timing. |
 | [K1302](bugs/K1302-closing-redates-unstamped-write.md) | A write without a timestamp is dated by the closing of its connection | fixed | `tests/regression/write_order/test_uncertain_arrival.py` |
 | [K1303](bugs/K1303-conditional-append-undoes-conditional-removal.md) | A delayed conditional append undoes a later conditional removal | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterConditionalRemoval` |
 | [K1304](bugs/K1304-attempt-during-alteration-gets-new-ttl.md) | A delayed attempt of a write that overlapped `ALTER TABLE` gets the new default TTL | fixed | `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts` |
-| [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | open | none yet |
+| [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | open | `DelayedStatementTest.PipelinedUpdatesByIndexNearExpirySucceed` |
 | [K1320](bugs/K1320-drop-during-round-hides-expired-history.md) | A `DROP KEYSPACE` during a round hides expired history | fixed | `ArchiverTest.DropDuringARoundDoesNotHideExpiredHistory` |
 | [K1321](bugs/K1321-oldest-wall-offset-covers-earlier-times.md) | `restore --at` applies the oldest remembered wall offset to all earlier times | partly fixed | `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous` |
 | [K1322](bugs/K1322-import-cannot-repair-cells-of-previous-release.md) | `import copy` cannot finish a backfill table that release 0.6 began | partly fixed | `tests/upgrade/test_import_releases.py` |
@@ -630,9 +630,9 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1326](bugs/K1326-retention-change-before-first-round.md) | A raised retention discards the restore points of a keyspace without a round | partly fixed | `EarlyRetentionChangeTest`, `KeyspaceTest.FirstHistoryChangeRecordsTheInitialRetention` |
 | [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | open | none; the window is half a version lead, so a cluster test would depend on timing |
 | [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | partly fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval` |
-| [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | partly fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode` |
-| [K1308](bugs/K1308-own-write-refuses-unstamped-successor.md) | After a stall, a list edit without a timestamp is refused because of its own connection | open | none yet |
-| [K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md) | A delayed write loses to an earlier one without a timestamp at an origin that lacks its claim | open | `UncertainArrivalTest.WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim` |
+| [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneThatAwaitsSync` |
+| [K1308](bugs/K1308-own-write-refuses-unstamped-successor.md) | After a stall, a list edit without a timestamp is refused because of its own connection | fixed | `UncertainArrivalTest.EditByIndexFollowsAssignmentOfItsConnection` |
+| [K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md) | A delayed write loses to an earlier one without a timestamp at an origin that lacks its claim | fixed | `UncertainArrivalTest.WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim`, `UncertainArrivalTest.ConditionalWriteDoesNotUndoLaterStampedOne`, `ClaimTableTest.EvictedClaimRefusesOnlyLowerWritesOfItsRow` |
 | [K1440](bugs/K1440-heal-replaces-time-servers.md) | The heal of a partition replaces working time servers | fixed | `tests/simulation/time_server_test.cc` |
 | [K1441](bugs/K1441-handshakes-delay-clock.md) | Incoming TLS handshakes delay the clock | fixed | `tests/unit/net/peer_network_test.cc` |
 | [K1410](bugs/K1410-stop-of-one-round-trip-behind-slow-write.md) | A stop of the hardware clock for about one round trip can misorder a slow write | fixed | `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites` |
@@ -655,12 +655,15 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1463](bugs/K1463-unstamped-write-undoes-logged-batch.md) | A write without a timestamp undoes a later logged batch | fixed | `UncertainArrivalTest.WriteDoesNotUndoLaterLoggedBatch` |
 | [K1464](bugs/K1464-claims-refuse-equal-collections.md) | Claims refuse equal collections, and both a write and a list edit | fixed | `UncertainArrivalTest.EqualAssignmentsOfCollectionSucceed`, `UncertainArrivalTest.WriteOrListEditSucceeds`, `DelayedStatementTest.LateAssignmentSucceedsOnlyBelowEqualCollection` |
 | [K1465](bugs/K1465-claim-without-effect-refuses-writes.md) | The claim of a write without effect refuses other writes | open | `UncertainArrivalTest.WriteSucceedsAfterRefutedConditionalWrite` |
-| [K1466](bugs/K1466-old-acceptor-grants-conflicting-claims.md) | K1306 and K1307 remain while a replica runs release 0.6 | open | `tests/upgrade/test_claim_releases.py` |
-| [K1467](bugs/K1467-unstamped-list-write-follows-later-one.md) | A list write without a timestamp takes effect after a later one | open | `UncertainArrivalTest.RemovalPrecedesLaterUpdateByIndex`, `UncertainArrivalTest.ConditionalAppendPrecedesLaterAppend` |
+| [K1466](bugs/K1466-old-acceptor-grants-conflicting-claims.md) | K1306 and K1307 remain while a replica runs release 0.6 | partly fixed | `tests/upgrade/test_claim_releases.py` |
+| [K1467](bugs/K1467-unstamped-list-write-follows-later-one.md) | A list write without a timestamp takes effect after a later one | fixed | `UncertainArrivalTest.RemovalPrecedesLaterUpdateByIndex`, `UncertainArrivalTest.ConditionalAppendPrecedesLaterAppend` |
 | [K1474](bugs/K1474-node-stamps-before-connecting.md) | The first call of a Node.js client gets `WriteTimeout` beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py` |
-| [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | open | none |
+| [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | partly fixed | `DelayedStatementTest.OvertakenConditionalWriteDoesNotUndoLaterCall`, `DelayedStatementTest.ConditionalWriteAfterPreparationDoesNotUndoCallOnAnotherNode`; `DelayedConditionalWriteDoesNotUndoCallOnAnotherNode` is an expected failure |
 | [K1493](bugs/K1493-former-time-servers-stay-excluded.md) | Former time servers stay excluded for 5 s after the next failure | fixed | `RepeatedServerFailureTest.RecoveredServersReplaceTheirSuccessorsWithoutDelay` |
 | [K1494](bugs/K1494-relay-stop-lowers-child-bounds.md) | A stop of a relay's hardware clock loses late writes on its children | fixed | `RelayedSamplesTest.StopOfRelayKeepsUpperBoundAboveTrueTime` |
+| [K1500](bugs/K1500-own-write-hides-later-equal-write.md) | A write without a timestamp undoes a later one that its own predecessor has overwritten | fixed | `UncertainArrivalTest.WriteDoesNotUndoLaterOneThatItsPredecessorHides`, `ClaimTableTest.WriteThatEqualsClaimRefusesNextClaimOfItsConnection` |
+| [K1501](bugs/K1501-late-write-superseded-by-list-edit.md) | A late write is acknowledged without logging, although its successor has read the list | fixed | `DelayedStatementTest.LateDeletionIsNotSupersededByUpdateByIndex` |
+| [K1502](bugs/K1502-driver-scenario-has-old-timely-age.md) | The `driver` scenario reports the documented refusal of a client whose clock is 33 ms behind | fixed | `simulate --scenario driver` |
 | [K1580](bugs/K1580-swapped-replacement-removes-spare.md) | `node replace` with swapped arguments removes the spare for good | fixed | `tests/regression/membership/test_refused_member_changes.py` |
 | [K1620](bugs/K1620-catalog-change-without-clock.md) | A schema or role change without a clock misleads later restores | fixed | `SessionTest.SchemaChangeNeedsTheClock`, `ArchiverTest.SuccessorWithTheSameCreationTimeDoesNotHideDroppedKeyspace` |
 | [K1621](bugs/K1621-archive-omits-new-keyspace.md) | `archive --once` exits with 0 although a new keyspace's first writes are not archived | fixed | `NewKeyspaceTest` and `ArchiverTest.SelectedKeyspaceThatLivesBetweenTwoRoundsIsArchived` in `tests/unit/cli/archiver_test.cc` |

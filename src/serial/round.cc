@@ -439,10 +439,10 @@ class Round : public std::enable_shared_from_this<Round> {
   void check_write_order(size_t index, StatusCallback on_checked) {
     const Operation& operation = input_.operations[index].operation;
     if (operation.mutation().empty() || !is_undecided(index)) return on_checked(absl::OkStatus());
-    if (overtaken_starts_.contains(get_start_version(operation).clock_micros) || would_undo_removal(operation)) {
-      evaluations_[index].order = OrderCheck::kSuperseded;
-      return on_checked(absl::OkStatus());
-    }
+    OrderCheck& check = evaluations_[index].order;
+    if (overtaken_starts_.contains(get_start_version(operation).clock_micros)) check = OrderCheck::kSuperseded;
+    if (would_undo_removal(operation)) check = OrderCheck::kSuperseded;
+    if (check == OrderCheck::kSuperseded) return on_checked(absl::OkStatus());
     environment_.find_later_writes(input_.shard_id, stamp_for_search(operation),
                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
                                        const absl::StatusOr<LaterWrites>& later_writes) mutable {
