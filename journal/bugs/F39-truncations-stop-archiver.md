@@ -18,6 +18,7 @@ The head of a series held a whole descriptor for every generation, and was rewri
    Sharing equal descriptors was rejected: the head would still grow with every truncation, and with every dropped table.
 2. A damaged or oversized head suspends only its keyspace. A base copy that cannot read its rows, or that waits for an import, leaves the keyspace's history and all other keyspaces running.
    Each round reports these errors, `--once` fails with them at its end, and the archiver tries again after five minutes.
+   A tester (a model) found that the first version never archived a keyspace that was dropped while its name was suspended. The search for those now resumes where the suspension began (`SuspendedNameTest`).
 
 Release 0.6 would not read the new objects, so before finalization the head still grows, and only the second rule applies.
 

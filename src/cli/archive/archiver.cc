@@ -346,7 +346,8 @@ absl::Status Archiver::suspend_keyspace(const std::string& keyspace_name, const 
   if (!absl::IsDataLoss(status) && !absl::IsOutOfRange(status)) return status;
   failures_[keyspace_name] = {
       fmt::format("keyspace {} is not archived: {}", keyspace_name, std::string(status.message())),
-      now_micros + kFailureRetryMicros, /*is_suspended=*/true};
+      now_micros + kFailureRetryMicros, /*is_suspended=*/true,
+      search_end_micros_ != 0 ? search_end_micros_ : now_micros - kClockErrorMicros};
   const auto has_name = [&](const Series& series) { return series.keyspace().name() == keyspace_name; };
   std::erase_if(ended_series_, has_name);
   std::erase_if(open_series_, [&](const auto& entry) { return has_name(entry.second); });
@@ -364,6 +365,7 @@ absl::Status Archiver::retry_failures(ClockMicros now_micros) {
   for (const auto& [name, failure] : std::map(failures_)) {
     if (failure.retry_micros > now_micros) continue;
     failures_.erase(name);
+    search_end_micros_ = std::min(search_end_micros_, failure.search_end_micros);
     if (failure.is_suspended) TIDEMARK_RETURN_IF_ERROR(load_series(name, now_micros));
   }
   return absl::OkStatus();
@@ -441,6 +443,7 @@ absl::StatusOr<std::vector<Series>> Archiver::start_dropped_series(
 absl::Status Archiver::store_search_end(ClockMicros end_micros) {
   search_end_micros_ = end_micros;
   if (!options_.keyspace_name.empty()) return absl::OkStatus();
+  for (const auto& [name, failure] : failures_) end_micros = std::min(end_micros, failure.search_end_micros);
   label_.set_search_end_micros(end_micros);
   return store_.write_label(label_);
 }

@@ -53,6 +53,7 @@ class Archiver {
     std::string message;
     ClockMicros retry_micros = 0;
     bool is_suspended = false;  // No series of the keyspace is loaded. Otherwise only its base copy has failed.
+    ClockMicros search_end_micros = UINT64_MAX;  // The search for dropped keyspaces of a suspended name ends here.
   };
 
   absl::Status load_archive(ClockMicros now_micros);

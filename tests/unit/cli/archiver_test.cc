@@ -839,6 +839,29 @@ TEST_F(TruncationArchiveTest, PruningRemovesGenerationObjects) {
     EXPECT_EQ(restore_keys(times[index]).value(), Keys({std::to_string(index)}));
 }
 
+// The parameter is whether the archiver restarts after the repair.
+class SuspendedNameTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SuspendedNameTest, KeyspaceThatWasDroppedMeanwhileIsArchived) {
+  const backup::Schema schema = std::exchange(cluster_.schema, {});
+  run_rounds(1);
+  const std::filesystem::path damaged_directory = directory_.get_path() / "shop" / "series-0000000000000001";
+  std::filesystem::create_directories(damaged_directory);
+  std::ofstream(damaged_directory / "head") << "damaged";
+  cluster_.schema = schema;
+  const ClockMicros time_micros = write_row("a");
+  cluster_.drop_keyspace();
+  restart_archiver();
+  EXPECT_EQ(run_rounds(2).failures.size(), 1);
+  std::filesystem::remove_all(damaged_directory);
+  cluster_.now_micros += 300 * kSecond;
+  if (GetParam()) restart_archiver();
+  EXPECT_THAT(run_rounds(2).failures, IsEmpty());
+  EXPECT_EQ(restore_keys(time_micros).value_or(Keys()), Keys({"a"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, SuspendedNameTest, testing::Bool());
+
 // F39. The keyspace "neighbor" fails beside "shop".
 class NeighborFailureTest : public ArchiverTest {
  protected:
