@@ -204,6 +204,16 @@ def test_conditional_append_after_unprepared_applies_once(new_cluster: LocalClus
     assert {(is_applied, str(value)) for _, is_applied, value in results} == {(True, "[1]")}
 
 
+def test_conditional_write_after_unprepared_does_not_undo_later_one(
+    new_cluster: LocalCluster, session: Session
+) -> None:
+    """K1475."""
+    session.execute("CREATE TABLE app.routes (id int PRIMARY KEY, owner int, value int)")
+    clauses = [f"value = {value} WHERE id = ? IF owner = null" for value in (1, 2)]
+    results = execute_pipelines(new_cluster, session, "pipeline", "app.routes", *clauses)
+    assert [(language, value) for language, _, value in results if value != 2] == []
+
+
 def test_python_batch_outlives_its_prepared_statements(new_cluster: LocalCluster, session: Session) -> None:
     """K1472. Each text is prepared on one node of east, and its batches go to both."""
     session.execute("CREATE TABLE app.scans (id int PRIMARY KEY, total counter)")
