@@ -694,3 +694,6 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1544](bugs/K1544-one-tenant-uses-all-indexes.md) | One tenant can use up a node's limit on indexes | fixed | `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother` |
 | [F37](bugs/F37-full-disk-stops-archive.md) | One node's full disk stops the archive of all keyspaces | fixed | `TwoReplicaClosureTest.FullDiskDoesNotStopClosedTimestamps` |
 | [K1520](bugs/K1520-incomplete-batch-beside-left-out-node.md) | An incomplete logged batch stalls the archive beside a node that `recover` left out | open | `IncompleteBatchTest.HoldsProvisionalTimestamp` |
+| [K1545](bugs/K1545-hot-counter-row-fails-other-tenants.md) | Increments of a wide, hot counter row fail other tenants' writes | fixed | `StoreBacklogTest.OriginsRefuseOnlyTheTableThatWritesMuch`, `AmplifiedWriteTest.EachIncrementOfAWriteCounts` |
+| [K1546](bugs/K1546-searches-share-one-queue.md) | One table's conflict searches delay other tenants' conditional writes | fixed | `ReadCostTest.ExportOfAnotherTablePassesABacklog` |
+| [K1547](bugs/K1547-unprepared-queries-are-paced.md) | A tenant's unprepared queries use up its write pacing | fixed | `AdmissionControlTest.ResultsOfUnpreparedQueriesAreNotPacedAsWrites` |

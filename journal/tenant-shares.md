@@ -51,7 +51,7 @@ starts before the store reports pressure. In a large cluster, the coordinator do
 
 | Option | Verdict |
 | --- | --- |
-| Let a table's allowance pass an overloaded origin | Rejected on paper: a follower takes its stream in order, so the small write waits behind the large ones |
+| Let a table's allowance pass an origin with full buffers | Built later, with a reserve for the followers (K1545). It does not suffice here: the writes in flight multiply beyond any reserve |
 | Refuse amplified writes at the origin | Rejected on paper: an index would fail writes that succeed without it |
 | Build the shard's index again, as after a very large write | Hours of scanning for a large table, after one burst |
 | **Above a pressure of 0.8, leave the entries to a backfill of just those rows** | No failure of 1,916. It applies only where the entries exceed 8 KiB plus eight times the write |
@@ -69,9 +69,9 @@ starts before the store reports pressure. In a large cluster, the coordinator do
 | Proposers' operations and rows, acceptors' decisions | `ByteBudget` | 128 operations, 1 MiB | Load: F55, `SERIAL` reads |
 | Reservations | `ByteBudget` | | Load: F54, edits of 200 partitions |
 | Barriers and claims | **None.** When full, the oldest cover their whole shard, which refuses only slower writes | | The same loads |
-| Conflict searches | Tables take turns | | Not run |
+| Conflict searches | Tables take turns, also for the scan threads | 256 KiB | Load: range deletions of one partition (K1546) |
 | An origin's pending writes | An allowance for each table | | [Earlier](overload-amplifiers.md#another-tenant-beside-a-hot-shard) |
-| Write buffers | Pacing by tenant at the coordinator; deferred index entries | A write | Load: F53 |
+| Write buffers | Pacing by tenant at the coordinator; deferred index entries; then each table's allowance | A write | Load: F53, a hot counter row (K1545) |
 | The writer thread | **None**: a shard's writes are stored in order | A buffer, or a split of one row | Load: range deletions of one partition, a hot counter row |
 | Index passes | Tables take turns | 64 KiB of rows | Load: F51 |
 | The number of indexes | `ByteBudget`, by keyspace | | A unit test (K1544) |

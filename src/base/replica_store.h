@@ -104,6 +104,9 @@ class ReplicaStore {
   // True while flushes or compactions are too far behind or the disk is full; the caller then refuses new writes.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
 
+  // True from shortly before is_overloaded; the caller then accepts only a little of each table's writes.
+  [[nodiscard]] virtual bool is_backlogged() const = 0;
+
   // True from well before is_overloaded; the caller then slows down the work that no client waits for.
   [[nodiscard]] virtual bool is_congested() const = 0;
 };

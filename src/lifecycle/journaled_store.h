@@ -65,6 +65,7 @@ class JournaledStore final : public storage::StoreHandle {
     store_.set_purge_horizon(shard_id, horizon);
   }
   [[nodiscard]] bool is_overloaded() const override { return store_.is_overloaded(); }
+  [[nodiscard]] bool is_backlogged() const override { return store_.is_backlogged(); }
   [[nodiscard]] bool is_congested() const override { return store_.is_congested(); }
   [[nodiscard]] bool may_lack_fences(ShardId shard_id) const override { return store_.may_lack_fences(shard_id); }
   [[nodiscard]] bool is_shard_damaged(ShardId shard_id) const override { return store_.is_shard_damaged(shard_id); }

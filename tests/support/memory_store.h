@@ -60,6 +60,7 @@ class MemoryStore final : public MergingStore, private ChunkStaging {
   // As RowStoreOptions::before_flush. A flush is postponed while `before_flush` returns false.
   void set_before_flush(std::function<bool()> before_flush) { before_flush_ = std::move(before_flush); }
 
+  void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // Imitates a lost block that held up to `key_count` consecutive keys of the shard: each loses its record or returns
@@ -81,6 +82,7 @@ class MemoryStore final : public MergingStore, private ChunkStaging {
   void wait_for_flush(FlushUrgency urgency, Task on_flushed) override;
   void set_purge_horizon(ShardId shard_id, ClockMicros horizon) override;
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
+  [[nodiscard]] bool is_backlogged() const override { return is_backlogged_ || is_overloaded_; }
   [[nodiscard]] bool is_congested() const override { return is_overloaded_; }
   [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
   void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;
@@ -163,6 +165,7 @@ class MemoryStore final : public MergingStore, private ChunkStaging {
   std::map<ImportId, Write> staged_imports_;
   std::array<std::string, kShardCount> boot_checkpoints_;
   std::function<bool()> before_flush_ = [] { return true; };
+  bool is_backlogged_ = false;
   bool is_overloaded_ = false;
   std::shared_ptr<bool> boot_token_ = std::make_shared<bool>();  // Timers hold it weakly.
 };

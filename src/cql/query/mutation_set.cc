@@ -30,11 +30,13 @@ size_t estimate_work_bytes(const EvaluatedOperation& evaluated) {
   return Evaluator::kWorkBytesPerValue + (is_copied ? value_bytes / Evaluator::kCopiedBytesPerWorkByte : value_bytes);
 }
 
-// `key_bytes` is the size of the row's primary key, which each entry repeats.
-size_t estimate_index_entry_bytes(const TableSchema& schema, const EvaluatedOperation& evaluated, size_t key_bytes) {
+// Of its index entries, or of the fragment that an increment of a busy counter becomes. `key_bytes` is the size of the
+// row's primary key, which each entry repeats.
+size_t estimate_derived_bytes(const TableSchema& schema, const EvaluatedOperation& evaluated, size_t key_bytes) {
   constexpr size_t kEntryOverheadBytes = 160;  // In the write buffers of a replica.
   using Kind = ColumnOperation::Kind;
   const ColumnOperation& operation = *evaluated.operation;
+  if (operation.column->type->is_counter) return kEntryOverheadBytes + key_bytes;
   const size_t index_count = std::ranges::count_if(schema.secondary_indexes, [&](const SecondaryIndex& index) {
     return index.index_id && index.column_index == operation.column->index;
   });
@@ -419,10 +421,11 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
     RowWriter writer(partition, &key, scales, write.ttl_seconds, evaluator_, list_rows_);
     if (write.plan.kind == WriteKind::kInsert) writer.set_row_marker();
     apply_operations(writer, operations.subspan(static_count));
-    if (write.plan.schema->secondary_indexes.empty() || !evaluator_.get_status().ok()) continue;
+    if ((write.plan.schema->secondary_indexes.empty() && !write.plan.schema->has_counters()) ||
+        !evaluator_.get_status().ok())
+      continue;
     for (const EvaluatedOperation& operation : operations.subspan(static_count))
-      index_entry_bytes_ +=
-          estimate_index_entry_bytes(*write.plan.schema, operation, partition.key.size() + key.size());
+      derived_bytes_ += estimate_derived_bytes(*write.plan.schema, operation, partition.key.size() + key.size());
   }
 }
 

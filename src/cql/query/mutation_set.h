@@ -65,8 +65,8 @@ class MutationSet {
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
-  // An estimate of the index entries that each replica derives from the mutations.
-  [[nodiscard]] size_t get_index_entry_bytes() const { return index_entry_bytes_; }
+  // An estimate of the index entries and counter fragments that each replica derives from the mutations.
+  [[nodiscard]] size_t get_index_entry_bytes() const { return derived_bytes_; }
   [[nodiscard]] const TimestampUse& get_timestamp_use() const { return timestamp_use_; }
   // Such a write needs no check, however late it is. Added list elements are ordered by the request's version.
   [[nodiscard]] bool is_ordered_by_explicit_timestamps() const {
@@ -127,7 +127,7 @@ class MutationSet {
   ClockMicros default_ttl_change_micros_ = 0;
   size_t size_bytes_ = 0;
   size_t row_count_ = 0;
-  size_t index_entry_bytes_ = 0;
+  size_t derived_bytes_ = 0;
   uint64_t column_mask_ = 0;
   size_t operation_count_ = 0;
 };

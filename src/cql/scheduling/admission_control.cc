@@ -43,8 +43,9 @@ constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr size_t kEstimateDecayDivisor = 16;
 
 ResponseEstimate& get_response_estimate(const ScheduledRequest& request) {
-  return request.was_unprepared || request.profile == nullptr ? request.tenant->unprepared_response
-                                                              : request.profile->response;
+  if (!request.was_unprepared && request.profile != nullptr) return request.profile->response;
+  const bool is_write = request.is_started ? request.was_write : request.may_be_write;
+  return is_write ? request.tenant->unprepared_write_response : request.tenant->unprepared_response;
 }
 
 // Several times as fast as std::count for a rare byte.
@@ -172,6 +173,7 @@ void AdmissionControl::start_request(ScheduledRequest& request) {
   request.is_small_write = tenant.running_bytes + request.running_bytes <= kSmallShareBytes ||
                            (is_only_large_request(request) && is_window_full(tenant, 0));
   request.was_unprepared = request.profile == nullptr;
+  request.was_write = request.may_be_write;
   // Until the first execution of a query has finished, further ones are expected to return a full page.
   if (!estimate.is_measured && !request.was_unprepared && !request.may_be_write) estimate.size_bytes = kPageBytes;
   add_running(request);

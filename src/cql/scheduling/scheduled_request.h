@@ -72,6 +72,7 @@ class ScheduledRequest {
 
   // Set by AdmissionControl at the start; the last two only for a write.
   bool was_unprepared = false;
+  bool was_write = false;       // may_be_write at the start.
   bool is_large = false;        // Counted in TenantAccount::large_request_bytes.
   bool uses_fallback = false;   // Counted in NodeAdmission::fallback_bytes.
   bool is_small_write = false;  // Its tenant had little in progress.

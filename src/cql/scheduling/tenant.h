@@ -83,7 +83,9 @@ struct Tenant {
   MonotonicTime refill_time;
   size_t running_bytes = 0;     // The sum over the started requests.
   uint64_t write_position = 0;  // Advances by the bytes of each write that AdmissionControl paces.
+  // Separate, so that the size of a query's result does not count for the pacing and the window of writes.
   ResponseEstimate unprepared_response;
+  ResponseEstimate unprepared_write_response;
   TenantCounters counters;
   // Since the previous TrafficSample.
   uint64_t recent_request_count = 0;

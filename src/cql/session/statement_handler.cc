@@ -305,6 +305,8 @@ void submit_with_current_role(const RequestPointer& request) {
       request->prepared_id = *id;
       if (const CompiledPointer* statement = find_prepared_statement(client, *id)) request->set_statement(*statement);
     }
+  } else if (request->opcode == Opcode::kQuery) {
+    request->may_be_write = is_write_frame(client, request->opcode, request->get_body());
   }
   if (request->statement != nullptr && request->may_be_write) declare_footprint(*request);
   request->tenant = request->statement != nullptr ? client.select_tenant(request->statement.get())

@@ -60,8 +60,11 @@ std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_mi
 }
 
 // The last fifth of the shard's limit, and a quarter beyond that of the loop, are left to the tables' allowances.
+// So is the store's reserve beyond a backlog.
 bool Origin::has_pending_room(std::string_view mutation) const {
-  if (!context_.is_pending_window_full() && pending_bytes_ < kMaxShardPendingBytes / 5 * 4) return true;
+  if (!context_.is_pending_window_full() && pending_bytes_ < kMaxShardPendingBytes / 5 * 4 &&
+      !context_.store.is_backlogged())
+    return true;
   if (context_.pending_bytes > context_.options.max_pending_bytes / 4 * 5 || pending_bytes_ >= kMaxShardPendingBytes)
     return false;
   const std::optional<MutationHeader> header = read_mutation_header(mutation);

@@ -33,6 +33,16 @@ KeyRange get_request_range(ShardId shard_id, const ReadRequest& request) {
   return range;
 }
 
+// The search for a write's conflicts exports a part of one table, which then has a share of the threads.
+TenantId find_export_tenant_id(const ChunkRequest& request) {
+  const auto read_table_id = [](std::string_view cursor) {
+    ByteReader reader(cursor.substr(std::min<size_t>(1, cursor.size())));
+    return read_store_name(reader).table_id;
+  };
+  const uint64_t table_id = read_table_id(request.cursor);
+  return TenantId{table_id == read_table_id(request.end_cursor) ? table_id : 0};
+}
+
 }  // namespace
 
 EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler, std::function<void(Task)> post_task)
@@ -285,8 +295,9 @@ std::vector<KeyRange> EngineHandle::find_dead_ranges(ShardId shard_id, const Rea
 void EngineHandle::export_chunk(ShardId shard_id, ChunkRequest request,
                                 Callback<absl::StatusOr<SnapshotChunk>> on_done) {
   const PermittedDamage permitted_damage = get_permitted_damage(request);
+  const TenantId tenant_id = find_export_tenant_id(request);
   read_on_worker(
-      scan_threads_, TenantId{}, shard_id, get_shard_range(shard_id),
+      scan_threads_, tenant_id, shard_id, get_shard_range(shard_id),
       [shard_id, request = std::move(request)](RecordSource& source) {
         return encode_chunk(source, shard_id, request);
       },

@@ -55,6 +55,7 @@ class EngineHandle final : public MergingStore {
     get_indexes().poll_shard(shard_id);
   }
   [[nodiscard]] bool is_overloaded() const override { return pipeline_.is_overloaded(); }
+  [[nodiscard]] bool is_backlogged() const override { return pipeline_.is_backlogged(); }
   [[nodiscard]] bool is_congested() const override { return pipeline_.is_congested(); }
   [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
   void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;

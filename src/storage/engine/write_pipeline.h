@@ -85,11 +85,9 @@ class WritePipeline {
   // Implements ReplicaStore::wait_for_flush.
   void wait_for_flush(FlushUrgency urgency, Task on_flushed);
 
-  [[nodiscard]] bool is_overloaded() const {
-    const MemoryBudget& budget = engine_.get_budget();
-    return open_bytes_ + sealed_bytes_ > budget.write_buffer_bytes + budget.sealed_buffer_bytes ||
-           engine_.refuses_writes();
-  }
+  [[nodiscard]] bool is_backlogged() const { return exceeds_budget(0); }
+  // The reserve is for the writes that origins accept beside a backlog.
+  [[nodiscard]] bool is_overloaded() const { return exceeds_budget(engine_.get_budget().sealed_buffer_bytes / 2); }
   // Also counts the mutation that is being applied.
   [[nodiscard]] bool is_nearly_overloaded() const {
     constexpr double kMaxPressure = 0.8;  // The pacing of clients then allows each tenant under 1 MiB/s on a loop.
@@ -98,7 +96,7 @@ class WritePipeline {
   }
   [[nodiscard]] bool is_congested() const {
     constexpr double kMaxPressure = 0.25;  // Up to it, the pacing of clients is mild.
-    return engine_.get_write_pressure().get_value() > kMaxPressure || is_overloaded();
+    return engine_.get_write_pressure().get_value() > kMaxPressure || is_backlogged();
   }
 
  private:
@@ -118,6 +116,11 @@ class WritePipeline {
     Task on_flushed;
   };
 
+  [[nodiscard]] bool exceeds_budget(size_t reserve_bytes) const {
+    const MemoryBudget& budget = engine_.get_budget();
+    return open_bytes_ + sealed_bytes_ > budget.write_buffer_bytes + budget.sealed_buffer_bytes + reserve_bytes ||
+           engine_.refuses_writes();
+  }
   void run_queued_merges() { open_bytes_ += merge_queue_.run_merges(); }
   void update_pressure();
   void seal_next_shard();

@@ -113,6 +113,36 @@ TEST_F(AmplifiedWriteTest, EachIndexEntryOfAWriteCounts) {
   EXPECT_LE(count_started_mutations(text), kLimits.max_running_bytes / (100 * kKeyBytes));
 }
 
+// K1545
+TEST_F(AmplifiedWriteTest, EachIncrementOfAWriteCounts) {
+  constexpr int kCounterCount = 150;
+  std::string columns;
+  std::string increments;
+  for (int index = 0; index < kCounterCount; ++index) {
+    columns += fmt::format(", c{} counter", index);
+    increments += fmt::format("{0}c{1} = c{1} + 1", index == 0 ? "" : ",", index);
+  }
+  run_statement(fmt::format("CREATE TABLE heavy.counts (id int PRIMARY KEY{})", columns));
+  EXPECT_LE(count_started_mutations(fmt::format("UPDATE heavy.counts SET {} WHERE id = 1", increments)),
+            kLimits.max_running_bytes / (160 * kCounterCount));
+}
+
+// K1547
+TEST_F(AdmissionControlTest, ResultsOfUnpreparedQueriesAreNotPacedAsWrites) {
+  light_->receive_bytes(encode_inserts("light", 1, kLargeBytes));
+  await_frames(*light_);
+  const std::string query = encode_query_body("SELECT name FROM light.items WHERE id = 1");
+  ASSERT_GT(run_request(*light_, Opcode::kQuery, query).body.size(), kLargeBytes);
+  write_pressure = 1;
+  cluster.run_for(1ms);
+  for (StreamId id = 0; id < 4; ++id) light_->receive_bytes(encode_request(id, Opcode::kQuery, query));
+  cluster.run_for(10ms);
+  EXPECT_EQ(count_results(take_frames(*light_)), 4);
+  light_->receive_bytes(encode_inserts("light", 10, 100));
+  cluster.run_for(10ms);
+  EXPECT_EQ(count_results(take_frames(*light_)), 10);
+}
+
 // K1542
 TEST_F(AdmissionControlTest, EachParallelReadOfAQueryCounts) {
   constexpr size_t kQueryCount = 300;

@@ -154,6 +154,24 @@ TEST_F(ReadCostTest, ReadOfAnotherTenantPassesABacklog) {
   }
 }
 
+// K1546
+TEST_F(ReadCostTest, ExportOfAnotherTablePassesABacklog) {
+  constexpr size_t kHeavyExportCount = 400;
+  for (int index = 0; index < 5000; ++index) write_row("p", fmt::format("{:04}", index), 1, "v");
+  std::vector<size_t> finished_indexes;
+  for (size_t index = 0; index <= kHeavyExportCount; ++index) {
+    const KeyRange range = get_store_range(kTestShard, {kTestStore.table_id + index / kHeavyExportCount});
+    store_->export_chunk(kTestShard, {.cursor = range.start, .end_cursor = range.end},
+                         [&, index](const absl::StatusOr<SnapshotChunk>& chunk) {
+                           EXPECT_EQ(chunk.status(), absl::OkStatus());
+                           finished_indexes.push_back(index);
+                         });
+  }
+  loop_.run_until([&] { return finished_indexes.size() > kHeavyExportCount; });
+  EXPECT_LT(std::ranges::find(finished_indexes, kHeavyExportCount) - finished_indexes.begin(),
+            kHeavyExportCount * 3 / 4);
+}
+
 // K259: each of these is small enough for an event loop, but their merge is not.
 std::vector<std::string> make_operands(size_t count) {
   std::vector<std::string> operands(count);

@@ -151,11 +151,14 @@ TEST_F(RowStoreFaultTest, WritePressureRisesBeforeWritesAreRefusedAndEndsWithThe
   ASSERT_TRUE(reopen_store().ok());
   EXPECT_EQ(row_store_->get_write_pressure(), 0);
   double pressure = 0;
+  bool is_backlogged = false;
   for (int index = 0; !store_->is_overloaded(); ++index) {
     pressure = row_store_->get_write_pressure();
+    is_backlogged = store_->is_backlogged();
     write_row("large", std::to_string(index), 1, std::string(10'000, 'v'));
   }
   EXPECT_EQ(pressure, 1);
+  EXPECT_TRUE(is_backlogged);
   may_flush.Notify();
   flush_store();
   loop_.run_until([&] { return !store_->is_overloaded() && row_store_->get_write_pressure() < 1; });
