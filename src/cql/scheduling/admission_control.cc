@@ -48,6 +48,13 @@ ResponseEstimate& get_response_estimate(const ScheduledRequest& request) {
   return is_write ? request.tenant->unprepared_write_response : request.tenant->unprepared_response;
 }
 
+size_t estimate_response_bytes(const ScheduledRequest& request) {
+  const ResponseEstimate& estimate = get_response_estimate(request);
+  const size_t body_bytes = request.get_body().size();
+  return body_bytes < estimate.body_bytes ? estimate.size_bytes * body_bytes / estimate.body_bytes
+                                          : estimate.size_bytes;
+}
+
 // Several times as fast as std::count for a rare byte.
 size_t count_byte(std::string_view bytes, char byte) {
   size_t count = 0;
@@ -66,7 +73,7 @@ size_t estimate_syntax_bytes(const ScheduledRequest& request) {
 }
 
 bool is_within_small_share(const ScheduledRequest& request) {
-  return request.tenant->running_bytes + request.get_size_bytes() + get_response_estimate(request).size_bytes <=
+  return request.tenant->running_bytes + request.get_size_bytes() + estimate_response_bytes(request) <=
          kSmallShareBytes;
 }
 
@@ -168,7 +175,7 @@ void AdmissionControl::start_request(ScheduledRequest& request) {
   request.uses_fallback = running_.get_node_bytes() >= max_bytes && !is_within_small_share(request) &&
                           may_use_fallback(tenant, estimate_request_bytes(request));
   // The request's permit bounds a response that exceeds what is counted here.
-  request.running_bytes = std::min(estimate_request_bytes(request) + estimate.size_bytes,
+  request.running_bytes = std::min(estimate_request_bytes(request) + estimate_response_bytes(request),
                                    request.uses_fallback ? max_bytes / 2 : get_max_charged_bytes());
   request.is_small_write = tenant.running_bytes + request.running_bytes <= kSmallShareBytes ||
                            (is_only_large_request(request) && is_window_full(tenant, 0));
@@ -196,7 +203,10 @@ bool AdmissionControl::try_grow_request(ScheduledRequest& request, size_t size_b
   request.built_bytes = size_bytes - request.get_size_bytes();
   // At once, so that the rest of a burst waits in the tenant's queue, and not for memory after its start.
   ResponseEstimate& estimate = get_response_estimate(request);
-  estimate.size_bytes = std::max(estimate.size_bytes, request.built_bytes);
+  if (request.built_bytes >= estimate.size_bytes) {
+    estimate.size_bytes = request.built_bytes;
+    estimate.body_bytes = request.may_be_write ? request.get_body().size() : 0;
+  }
   const size_t charged_bytes = std::min(size_bytes, get_max_charged_bytes());
   if (charged_bytes <= request.running_bytes + uncounted_bytes) return true;
   Tenant& tenant = *request.tenant;
@@ -292,7 +302,10 @@ void AdmissionControl::finish_request(const ScheduledRequest& request, const abs
   ResponseEstimate& estimate = get_response_estimate(request);
   const size_t decayed_bytes =
       estimate.is_measured ? estimate.size_bytes - estimate.size_bytes / kEstimateDecayDivisor : 0;
-  estimate = {.size_bytes = std::max({response_bytes, request.built_bytes, decayed_bytes}), .is_measured = true};
+  estimate = {
+      .size_bytes = std::max({response_bytes, request.built_bytes, decayed_bytes}),
+      .is_measured = true,
+      .body_bytes = response_bytes >= decayed_bytes && response_bytes >= request.built_bytes ? 0 : estimate.body_bytes};
   if (request.start_write_bytes == 0) return;
   remove_write(request);
   if (!request.may_be_write) return;

@@ -9,6 +9,7 @@ namespace tidemark::cql {
 struct ResponseEstimate {
   size_t size_bytes = 0;
   bool is_measured = false;
+  size_t body_bytes = 0;  // Nonzero if a write of this size has built size_bytes. A smaller one builds less.
 };
 
 // What earlier executions of a prepared statement predict for the next one.

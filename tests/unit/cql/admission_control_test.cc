@@ -102,6 +102,15 @@ TEST_F(AmplifiedWriteTest, EachPartitionOfAWriteCounts) {
   EXPECT_LE(count_started_mutations(text), kLimits.max_running_bytes / 512);
 }
 
+TEST_F(AmplifiedWriteTest, SmallWritesAfterALargeOneCountLittle) {
+  run_statement(fmt::format("UPDATE heavy.items SET name = 'n' WHERE id IN ({})", format_numbers(1000)));
+  database.holds_writes = true;
+  heavy_->receive_bytes(encode_inserts("heavy", 100, 1));
+  cluster.run_for(100ms);
+  EXPECT_EQ(database.held_writes.size(), 100);
+  finish_writes(replication::Outcome::kSuccess);
+}
+
 // F53
 TEST_F(AmplifiedWriteTest, EachIndexEntryOfAWriteCounts) {
   constexpr size_t kKeyBytes = 400;
