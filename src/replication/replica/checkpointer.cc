@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "replication/replica/origin.h"
 #include "replication/replica/replica_state.h"
 #include "replication/write_timeouts.h"
 
@@ -37,18 +36,6 @@ bool is_merging_fork(const ReplicaState& replica) {
 bool may_purge(const ReplicaState* replica) {
   return replica != nullptr && replica->lifecycle.is_active() && !replica->snapshot_demand.has_transfer() &&
          !is_merging_fork(*replica);
-}
-
-// Whether each durable entry of the replica is either in the flushed prefix of its stream, pending or unconfirmed.
-bool has_flushed_all_commits(const ReplicaState& replica) {
-  const StreamSet& streams = replica.streams;
-  for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
-    if (!streams.get_held_entries(stream).is_empty()) return false;
-  }
-  // A restarted replica stays in kVerifying while it has no peer. The replay has restored its uncommitted entries.
-  const bool is_verifying = replica.lifecycle.get_phase() == ReplicaPhase::kVerifying;
-  return (replica.lifecycle.is_replicating() || is_verifying) && !is_in_transition(&replica) &&
-         !streams.is_fetching_own_entries() && streams.get_committed() == streams.get_flushed_applied();
 }
 
 }  // namespace
@@ -117,6 +104,7 @@ void Checkpointer::release_log() {
   const uint64_t backlog_bytes = std::min(cap_bytes, context_.log.get_scratch_space().get_size_bytes());
   const LogPosition cap_position = end_position - std::min(end_position, cap_bytes - backlog_bytes);
   LogPosition needed_position = flushed_position_;
+  std::vector<EntryCopier::Candidate> candidates;
   for (ReplicaState* replica : context_.replicas) {
     if (replica == nullptr || !replica->exists()) continue;
     LogPosition unflushed_position = end_position;
@@ -133,34 +121,13 @@ void Checkpointer::release_log() {
       needed_position =
           std::min(needed_position, std::max(cap_position, index.find_start(peers_applied).value_or(end_position)));
     }
-    unflushed_position = std::max(unflushed_position, copied_positions_[to_underlying(replica->shard_id)]);
+    unflushed_position = std::max(unflushed_position, entry_copier_.get_copied_position(replica->shard_id));
     needed_position = std::min(needed_position, unflushed_position);
-    if (unflushed_position < std::min(cap_position, flushed_position_) && cycle_count_ % kCyclesPerEntryCopy == 0)
-      copy_uncommitted_entries(*replica);
+    if (unflushed_position < std::min(cap_position, flushed_position_))
+      candidates.push_back({replica->shard_id, unflushed_position});
   }
+  if (cycle_count_ % kCyclesPerEntryCopy == 0) entry_copier_.start_pass(candidates, cap_position);
   context_.log.release_before(needed_position);
-}
-
-void Checkpointer::copy_uncommitted_entries(ReplicaState& replica) {
-  if (!has_flushed_all_commits(replica)) return;
-  google::protobuf::RepeatedPtrField<std::string> entries;
-  get_origin_(replica.shard_id).export_pending(entries);
-  if (entries.empty()) return;
-  const LogPosition start_position = context_.log_writer.get_completed_position();
-  for (const std::string& encoded : entries) {
-    const Entry entry = decode_logged_entry(encoded, start_position);
-    context_.log_writer.append_record(
-        entry.stream == context_.region ? RecordType::kEntry : RecordType::kUnconfirmedEntry, replica.shard_id, entry,
-        [&replica](LogPosition position, std::string_view body) {
-          replica.streams.index_entry(decode_logged_entry(body, position), position);
-        });
-  }
-  // After progress, a replay could meet the record that commits an entry before the entry's copy.
-  context_.log_writer.call_when_durable(
-      replica.lifetime.guard_callback([this, &replica, start_position, committed = replica.streams.get_committed()] {
-        if (has_flushed_all_commits(replica) && replica.streams.get_committed() == committed)
-          copied_positions_[to_underlying(replica.shard_id)] = start_position;
-      }));
 }
 
 }  // namespace tidemark::replication
