@@ -394,6 +394,31 @@ TEST_F(AbsentReplicaTest, VoidedEntryDoesNotFreezeEvictedCopy) {
   EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, std::nullopt);
 }
 
+// K1583. Node 3 has not learned of its eviction when node 2 offers the last entry of node 1.
+TEST_F(AbsentReplicaTest, EvictedReplicaIsOfferedNoEntry) {
+  set_isolated(3, true);
+  simulator_.run_for(2s);
+  pass_log_cap();
+  simulator_.run_for(40s);
+  ASSERT_TRUE(get_status(2).holders[kEurope].is_evicted());
+  start_write(1, "key", "unconfirmed", [](const Answer&) {});
+  simulator_.run_for(10us);
+  while (get_status(1).pending_entry_count == 0) simulator_.run_next_event();
+  simulator_.run_for(50us);
+  get_node(1).crash_node(/*loses_power=*/true);
+  simulator_.run_for(2s);
+  ASSERT_GT(get_status(2).logged[0], get_status(2).applied[0]);
+  int offer_count = 0;
+  cluster_.network.edit_message = [&](const Route& route, std::string& message) {
+    const bool is_offer = route.protocol == Protocol::kReplication &&
+                          static_cast<replication::MessageType>(message.front()) == replication::MessageType::kOffer;
+    offer_count += is_offer && route.node_id == NodeId{3} ? 1 : 0;
+  };
+  set_isolated(3, false);
+  simulator_.run_for(5s);
+  EXPECT_EQ(offer_count, 0);
+}
+
 class DamagedPeersTest : public AbsentReplicaTest {
  protected:
   void damage_row(uint32_t node_id, const std::string& key) {
@@ -469,6 +494,29 @@ TEST_F(DamagedPeersTest, EvictedCopyIsKeptAndSuppliesRowsThatBothPeersHaveLost) 
   check_digests(cluster_);
   EXPECT_EQ(read_value(3, "cold-key", ReadLevel::kStrong).value, "value");
 }
+
+class RacingRepairTest : public DamagedPeersTest, public testing::WithParamInterface<int> {};
+
+// K1589. The damage may uncover the deleted row, whose tombstone only node 3 still has. Node 2 is slow, so node 1 may
+// merge and purge that tombstone, and node 3 delete its copy, before node 2 has merged it.
+TEST_P(RacingRepairTest, PeersAgreeAfterAcceptedLoss) {
+  ASSERT_EQ(write_value(1, "cold-key", "value").outcome, Outcome::kSuccess);
+  ASSERT_EQ(write_value(1, "cold-key", std::nullopt).outcome, Outcome::kSuccess);
+  delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(40s + GetParam() * 130ms);
+  for (const uint32_t node_id : {1, 2}) damage_row(node_id, "cold-key");
+  get_node(3).start_node();
+  cluster_.network.set_jitter(NodeId{2}, 400ms);
+  simulator_.run_for(10s);
+  repair_services_.accept_loss(30s);
+  simulator_.run_for(15s);
+  cluster_.network.set_jitter(NodeId{2}, {});
+  check_repair(cluster_);
+  check_digests(cluster_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, RacingRepairTest, testing::Range(0, 30));
 
 // K1250. The import store is the last system store, so its damaged range can extend into the user stores.
 TEST_F(DamagedPeersTest, EvictedCopySuppliesNoSystemRecords) {

@@ -47,12 +47,17 @@ class ShardRepair : public std::enable_shared_from_this<ShardRepair> {
   }
 
  private:
+  // A peer that finishes its own merge first can purge the tombstones that it took from the third replica, which then
+  // takes its records or deletes its outdated copy. So after a merge, an intact peer's records replace the result.
+  enum class LossStage : uint8_t { kNone, kMerging, kMerged };
+
   struct Step {
     storage::KeyRange range;
     FetchMode mode = FetchMode::kReplace;
     size_t source_index = 0;
     // Set if the other source has failed at the start of the range: the end of its damage, or else empty.
     std::optional<std::string> other_damage_end_key;
+    LossStage loss_stage = LossStage::kNone;
   };
 
   void plan_steps(const ShardRepairRequest& request) {
@@ -91,9 +96,15 @@ class ShardRepair : public std::enable_shared_from_this<ShardRepair> {
     if (fetch.status.ok() && fetch.damage_end_key.empty()) return;
     has_lagging_source_ |= absl::IsDeadlineExceeded(fetch.status);
     if (!step.other_damage_end_key) {
-      return steps_.push_front({step.range, step.mode, 1 - step.source_index, fetch.damage_end_key});
+      return steps_.push_front({step.range, step.mode, 1 - step.source_index, fetch.damage_end_key, step.loss_stage});
     }
     const storage::KeyRange lost_range{step.range.start, std::min(*step.other_damage_end_key, fetch.damage_end_key)};
+    if (step.loss_stage == LossStage::kMerged) {
+      const std::string end_key = lost_range.end.empty() ? step.range.end : std::min(lost_range.end, step.range.end);
+      if (end_key < step.range.end)
+        steps_.push_front({.range = {end_key, step.range.end}, .loss_stage = LossStage::kMerged});
+      return result_.repaired_ranges.push_back({step.range.start, end_key});
+    }
     if (lost_range.end.empty()) {
       // The intact copies may lag so far that they need a snapshot of this one.
       if (accepts_loss_ && has_lagging_source_) return steps_.push_front({step.range, FetchMode::kMergeRemnants});
@@ -101,7 +112,9 @@ class ShardRepair : public std::enable_shared_from_this<ShardRepair> {
                                                      : fetch.status);
     }
     if (lost_range.end < step.range.end) steps_.push_front({{lost_range.end, step.range.end}});
-    if (accepts_loss_) return steps_.push_front({lost_range, FetchMode::kMergeRemnants});
+    if (accepts_loss_)
+      return steps_.push_front(
+          {.range = lost_range, .mode = FetchMode::kMergeRemnants, .loss_stage = LossStage::kMerging});
     result_.lost_ranges.push_back(lost_range);
   }
 
@@ -112,6 +125,8 @@ class ShardRepair : public std::enable_shared_from_this<ShardRepair> {
       return result_.status.Update(fetch.status);
     }
     if (++step.source_index < sources_.size()) return steps_.push_front(std::move(step));
+    if (step.loss_stage == LossStage::kMerging)
+      return steps_.push_front({.range = std::move(step.range), .loss_stage = LossStage::kMerged});
     result_.repaired_ranges.push_back(std::move(step.range));
   }
 

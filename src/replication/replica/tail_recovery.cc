@@ -80,6 +80,8 @@ void TailRecovery::send_offers() {
 }
 
 void TailRecovery::send_offers(RegionIndex stream, RegionIndex recipient, Duration min_age) {
+  // A fenced copy would commit the entry, and then seem to hold a write that the others lack.
+  if (state_.peers.get_holder(recipient).is_vacant()) return;
   size_t size_bytes = 0;
   const Sequence confirmed = state_.streams.get_confirmed()[stream];
   for (const UnconfirmedEntries::Element& element : state_.streams.get_unconfirmed_entries(stream).get_elements()) {
