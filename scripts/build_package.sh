@@ -34,7 +34,7 @@ Maintainer: The Tidemark developers <root@localhost>
 Section: database
 Priority: optional
 Installed-Size: $(du --summarize --block-size 1K "$root" | cut --fields 1)
-Depends: adduser, tzdata, ${libraries#shlibs:Depends=}
+Depends: adduser, procps, tzdata, ${libraries#shlibs:Depends=}
 Description: sharded, multi-writer, three-region database that speaks CQL
  One binary runs a node, a local test cluster and the administrative commands.
 END

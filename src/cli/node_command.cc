@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <memory>
@@ -87,6 +88,15 @@ absl::Status check_change_took_effect(const Options& options, const server::Clus
   for (const uint32_t node_id : options.added_ids) {
     if (get_membership(node_id) == "active") continue;
     return absl::AbortedError(fmt::format("node {} was removed while it was being added", node_id));
+  }
+  // The cluster settles without the moves from a node that is down.
+  for (const server::NodeStatus& node : status.nodes()) {
+    const bool is_added = options.adds_all_spares || absl::c_linear_search(options.added_ids, node.node_id());
+    if (!is_added || node.membership() != "active" || node.replica_count() > 0 || status.blocked_move_count() == 0)
+      continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "node {} is active, but gets no replica while a node of its region is down; start or remove that node",
+        node.node_id()));
   }
   return absl::OkStatus();
 }

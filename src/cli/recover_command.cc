@@ -20,6 +20,8 @@ namespace {
 
 // A remedy can reveal a further problem, such as a time jump, damage or a conflicting copy.
 constexpr size_t kMaxRoundCount = 10;
+// Exceeds the time in which nodes that have just started connect.
+constexpr Duration kLinkCheckInterval = std::chrono::seconds(5);
 
 struct Options {
   AdminOptions admin;
@@ -54,11 +56,37 @@ void add_upgrade_problem(Diagnosis& diagnosis) {
        .details = {{"node_ids", node_ids}}});
 }
 
+// A node that answers this command counts as present, although the others may not reach it.
+std::string describe_down_link(const AdminClient& client) {
+  const absl::StatusOr<server::ClusterStatus> status = client.fetch_status();
+  if (!status.ok() || status->down_links().empty()) return "";
+  return fmt::format(
+      "; nodes {} and {} cannot reach each other: repair that link, or stop the node that is cut off and run the "
+      "command again",
+      status->down_links(0).lower_node_id(), status->down_links(0).higher_node_id());
+}
+
+// As retry_with_progress, but a long wait also names a link that is down.
+absl::Status wait_for_cluster(const AdminClient& client, const Options& options,
+                              absl::FunctionRef<absl::Status()> attempt) {
+  MonotonicTime check_time = std::chrono::steady_clock::now();
+  std::string link_text;
+  return retry_with_progress(std::chrono::seconds(options.timeout_seconds), [&] {
+    absl::Status status = attempt();
+    if (!absl::IsUnavailable(status)) return status;
+    if (std::chrono::steady_clock::now() >= check_time + kLinkCheckInterval) {
+      link_text = describe_down_link(client);
+      check_time = std::chrono::steady_clock::now();
+    }
+    return absl::UnavailableError(std::string(status.message()) + link_text);
+  });
+}
+
 // Waits for nodes that are still starting, but not for the node of `client`.
 // With `awaits_clock`, it also waits until there is a clock or a problem.
 absl::Status diagnose_cluster(const AdminClient& client, const Options& options, Diagnosis& diagnosis,
                               bool awaits_clock = false) {
-  return retry_with_progress(std::chrono::seconds(options.timeout_seconds), [&]() -> absl::Status {
+  return wait_for_cluster(client, options, [&]() -> absl::Status {
     diagnosis.problems.clear();
     absl::StatusOr<ClusterSurvey> survey = survey_cluster(client);
     if (!survey.ok()) return absl::FailedPreconditionError(survey.status().message());
@@ -125,12 +153,11 @@ absl::Status ask_for_confirmation(const AdminClient& client, const Options& opti
   return absl::AbortedError("the cluster has changed meanwhile, and nothing was changed; run the command again");
 }
 
-absl::Status apply_remedies(const std::vector<Problem>& problems, const Options& options) {
+absl::Status apply_remedies(const AdminClient& client, const std::vector<Problem>& problems, const Options& options) {
   for (const Problem& problem : problems) {
     if (!is_blocking(problem)) continue;
     TIDEMARK_RETURN_IF_ERROR(problem.apply_remedy());
-    TIDEMARK_RETURN_IF_ERROR(
-        retry_with_progress(std::chrono::seconds(options.timeout_seconds), problem.check_progress));
+    TIDEMARK_RETURN_IF_ERROR(wait_for_cluster(client, options, problem.check_progress));
   }
   return absl::OkStatus();
 }
@@ -146,7 +173,7 @@ absl::Status resolve_problems(const AdminClient& client, const Options& options,
   if (!options.is_confirmed) TIDEMARK_RETURN_IF_ERROR(ask_for_confirmation(client, options, diagnosis));
   is_applied = true;
   for (size_t attempt_count = 1;; ++attempt_count) {
-    absl::Status status = apply_remedies(problems, options);
+    absl::Status status = apply_remedies(client, problems, options);
     if (status.ok() || problems.front().kind != "absent_members" || attempt_count == kMaxRoundCount) return status;
     // That remedy is a compare-and-set of the cluster record, which the nodes change too.
     const std::vector<Problem> confirmed_problems = problems;

@@ -50,7 +50,9 @@ absl::Status check_removal_space(const AdminClient& client, const server::Cluste
   std::map<NodeId, NodeStatus> nodes;
   for (const NodeStatus& node : status.nodes()) nodes[NodeId{node.node_id()}] = node;
   const auto is_live = [&](NodeId node_id) { return nodes[node_id].state() != server::kDownState; };
-  std::erase_if(removed_ids, [&](NodeId node_id) { return nodes[node_id].membership() != "active"; });
+  std::erase_if(removed_ids, [&](NodeId node_id) {
+    return nodes[node_id].membership() != "active" && nodes[node_id].membership() != "leaving";
+  });
   // The replicas of a region's earlier removals compete for the same space.
   std::vector<NodeId> leaving_ids;
   for (const NodeId node_id : removed_ids) {

@@ -7,11 +7,16 @@
 #include <map>
 #include <optional>
 
+#include "storage/log/log_options.h"
+
 namespace tidemark::cluster {
 namespace {
 
 using replication::ShardAssignment;
 using CountsByNode = std::map<NodeId, int>;
+
+// With less free space, a node refuses writes.
+constexpr auto kReservedBytes = static_cast<double>(storage::LogOptions{}.min_free_bytes);
 
 bool is_any_region_moving(const ShardAssignment& assignment) { return assignment.incoming != replication::Placement{}; }
 
@@ -130,10 +135,11 @@ absl::Status check_target_space(const ClusterRecord& record, const std::vector<N
   }
   for (const auto& [node_id, required_bytes] : received_bytes) {
     const auto usage = disk_usages.find(node_id);
-    if (usage == disk_usages.end() || required_bytes <= usage->second.free_bytes) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "node {} would receive about {:.0f} bytes, but has {:.0f} free; free space there, or add a node first",
-        to_underlying(node_id), required_bytes, usage->second.free_bytes));
+    if (usage == disk_usages.end() || required_bytes + kReservedBytes <= usage->second.free_bytes) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("node {} would receive about {:.0f} bytes and must keep {:.0f} free, but has {:.0f} free; free "
+                    "space there, or add a node first",
+                    to_underlying(node_id), required_bytes, kReservedBytes, usage->second.free_bytes));
   }
   return absl::OkStatus();
 }

@@ -37,7 +37,7 @@ struct DiskUsage {
 };
 
 // Returns FailedPrecondition if the replicas of `leaving_ids` do not fit on the targets of their planned moves, beside
-// those of running moves. A target that is not in `disk_usages` is not checked.
+// those of running moves and the log's reserve. A target that is not in `disk_usages` is not checked.
 absl::Status check_target_space(const ClusterRecord& record, const std::vector<NodeId>& leaving_ids,
                                 const LivenessView& is_live, const std::map<NodeId, DiskUsage>& disk_usages);
 

@@ -53,6 +53,8 @@ class StartupPlanTest : public testing::Test {
     return server::StartupPlanner(config_, files_, make_calls, /*new_disk_id=*/5).try_planning(input, 0);
   }
 
+  server::Config& get_config() { return config_; }
+
   absl::Status check_offline() { return server::StartupPlanner::check_directory_offline(files_, "/data"); }
 
   void store_record(const ClusterRecord& record) {
@@ -102,6 +104,14 @@ TEST_F(StartupPlanTest, RestoresManifestOnlyOnceResetIsPermitted) {
 
   EXPECT_EQ(plan_start({}, {.is_reset_confirmed = true}).status(), absl::OkStatus());
   EXPECT_THAT(list_entries(), testing::IsSupersetOf({"manifest.json", "lost", "reset-pending"}));
+}
+
+// K1582.
+TEST_F(StartupPlanTest, EmptyFounderWithAnotherAddressIsRefused) {
+  get_config().data_directory = "/empty";
+  EXPECT_EQ(plan_start({kOwnFoundingId}).status(), absl::OkStatus());
+  get_config().founding_record.mutable_members(0)->set_peer_address("10.9.9.9:9043");
+  EXPECT_THAT(plan_start({kOwnFoundingId}).status().ToString(), HasSubstr("addresses of node 1"));
 }
 
 // F49.

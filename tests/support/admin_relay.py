@@ -16,6 +16,7 @@ from support.waiting import wait_until
 
 ADMIN_PORT_OFFSET = 2
 RELAY_PORT_OFFSET = 5
+CLOSED_PORT_OFFSET = 6
 
 
 class AdminRelay:
@@ -73,15 +74,21 @@ def is_opened_by(connection: socket.socket, pid: int) -> bool:
 
 
 @contextmanager
-def start_relayed_cluster(cluster: LocalCluster, node_count: int) -> Iterator[AdminRelay]:
-    """As start_release_cluster, with the addresses of the yielded relay in `cluster.members`."""
+def start_relayed_cluster(cluster: LocalCluster, node_count: int, *, rejects_cql: bool = False) -> Iterator[AdminRelay]:
+    """As start_release_cluster, with the addresses of the yielded relay in `cluster.members`.
+
+    With `rejects_cql`, the CQL addresses there refuse connections.
+    """
     start_old_cluster(cluster, node_count=node_count, loop_count=1, memory_mib=256)
     admin_suffix, relay_suffix = (
         f':{cluster.cql_port + offset}"}}' for offset in (ADMIN_PORT_OFFSET, RELAY_PORT_OFFSET)
     )
     for node in cluster.nodes:
         cluster.wipe_disk(node.index)
-        node.config_file.write_text(node.config_file.read_text().replace(admin_suffix, relay_suffix))
+        config = node.config_file.read_text().replace(admin_suffix, relay_suffix)
+        if rejects_cql:
+            config = config.replace(f':{cluster.cql_port}", ', f':{cluster.cql_port + CLOSED_PORT_OFFSET}", ')
+        node.config_file.write_text(config)
     relay = AdminRelay(cluster)
     try:
         cluster.restart_nodes(*range(node_count), wait=False)

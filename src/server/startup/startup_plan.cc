@@ -173,6 +173,7 @@ absl::StatusOr<ClusterRecord> StartupPlanner::find_record(const StartupInput& in
     record = fetch_record(config_, make_calls_, {*input.offered_seed}, &responders);
   if (record.ok()) {
     TIDEMARK_RETURN_IF_ERROR(check_cluster_format(*record));
+    TIDEMARK_RETURN_IF_ERROR(check_configured_addresses(config_, *record));
     return register_node(*std::move(record), responders[retry_count % responders.size()]);
   }
   if (!absl::IsUnavailable(record.status()) || !config_.seeds.empty()) return record;

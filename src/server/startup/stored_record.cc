@@ -27,17 +27,20 @@ absl::Status compare_with_configuration(const Config& config, const ClusterRecor
         "{} belongs to cluster {:?}, whose initial_format, name, regions or founding members differ from [cluster]",
         config.data_directory, stored.cluster_name()));
   }
-  for (const cluster::Member& member : config.founding_record.members()) {
-    const cluster::Member* stored_member = cluster::find_member(stored, NodeId{member.node_id()});
-    if (stored_member == nullptr || list_addresses(*stored_member) == list_addresses(member)) continue;
-    return absl::FailedPreconditionError(
-        fmt::format("the addresses of node {} in [[cluster.members]] differ from the cluster record in {}",
-                    member.node_id(), config.data_directory));
-  }
-  return absl::OkStatus();
+  return check_configured_addresses(config, stored);
 }
 
 }  // namespace
+
+absl::Status check_configured_addresses(const Config& config, const ClusterRecord& record) {
+  for (const cluster::Member& member : config.founding_record.members()) {
+    const cluster::Member* recorded_member = cluster::find_member(record, NodeId{member.node_id()});
+    if (recorded_member == nullptr || list_addresses(*recorded_member) == list_addresses(member)) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "the addresses of node {} in [[cluster.members]] differ from the cluster record", member.node_id()));
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<std::string> read_state_file(storage::FileSystem& file_system, const Config& config,
                                             const std::string& name) {

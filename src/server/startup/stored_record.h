@@ -15,6 +15,9 @@ namespace tidemark::server {
 // Holds the decimal id of the node that owns the data directory.
 inline constexpr const char* kNodeIdFileName = "node-id";
 
+// Returns FailedPrecondition if `record` has other addresses for a founding member than the configuration.
+absl::Status check_configured_addresses(const Config& config, const cluster::ClusterRecord& record);
+
 // Returns the record in the closed data directory, or nullopt if it is missing or damaged. Changes nothing. Returns
 // FailedPrecondition if the directory belongs to another node, or the record contradicts the configuration.
 absl::StatusOr<std::optional<cluster::ClusterRecord>> read_stored_record(storage::FileSystem& file_system,

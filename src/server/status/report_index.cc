@@ -23,13 +23,13 @@ ReportIndex::ReportIndex(const cluster::ClusterRecord& record, const std::vector
       replicas[region].node_id = placement.node_ids(region);
   }
   for (const absl::StatusOr<NodeReport>& report : reports) {
-    if (report.ok()) reports_[report->node_id()] = &*report;
+    if (!report.ok()) continue;
+    reports_[report->node_id()] = &*report;
+    add_links(*report);
   }
   for (const cluster::Member& member : record.members()) {
     const NodeReport* report = find_report(member.node_id());
-    if (report == nullptr) continue;
-    add_links(*report);
-    add_replicas(record, member.region(), *report);
+    if (report != nullptr) add_replicas(record, member.region(), *report);
   }
 }
 
@@ -51,7 +51,8 @@ void ReportIndex::add_replicas(const cluster::ClusterRecord& record, size_t regi
     return to_underlying(cluster::get_assignment(record, static_cast<ShardId>(shard)).get_assignee(region));
   };
   const auto mark_handover = [&](uint32_t shard) {
-    if (shard >= shards_.size() || find_report(get_assignee(shard)) == nullptr) return;
+    if (shard >= shards_.size() || find_report(get_assignee(shard)) == nullptr || is_isolated(get_assignee(shard)))
+      return;
     shards_[shard][region].is_in_handover = shards_[shard][region].report == nullptr;
   };
   absl::c_for_each(report.handed_over_shards(), mark_handover);

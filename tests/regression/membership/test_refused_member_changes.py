@@ -4,6 +4,7 @@ import json
 
 from support.cluster import LocalCluster, run_tidemark
 from support.faulty_disk import FaultyDisk
+from support.item_table import make_insert, run_statement, start_item_cluster
 from support.promises import check_promise
 from support.waiting import wait_until
 
@@ -58,3 +59,32 @@ def test_inspect_refuses_directory_of_removed_node(new_cluster: LocalCluster) ->
     cluster.run_admin("node", "remove", spare_id)
     result = run_tidemark("inspect", "--data-directory", cluster.nodes[spare_id - 1].data_directory, check=False)
     check_promise((result.returncode, "was removed" in result.stderr), (1, True), "the exit status and its reason")
+
+
+def test_addition_beside_down_region_does_not_report_balance(new_cluster: LocalCluster) -> None:
+    """K1585."""
+    cluster = new_cluster
+    cluster.start(loop_count=1, memory_mib=256)
+    [spare_id] = cluster.start_spare_nodes(1)
+    cluster.kill_nodes(0)
+    wait_until(lambda: "Down: 1" in cluster.run_admin("node", "status", index=1).stdout, "node 1 is down")
+    result = cluster.run_admin("node", "add", spare_id, index=1, check=False)
+    check_promise((result.returncode, "gets no replica" in result.stderr), (1, True), "the exit status and its reason")
+
+
+def test_replacement_of_leaving_node_checks_the_space(new_cluster: LocalCluster) -> None:
+    """K1586."""
+    cluster = new_cluster
+    start_item_cluster(cluster, node_count=4)
+    run_statement(cluster, 0, make_insert(1, "value"))
+    cluster.run_admin("compact")
+    spare_id = cluster.start_spare_nodes(3)[-1]
+    disk = FaultyDisk(cluster, spare_id - 1)
+    disk.restart_node()
+    disk.report_free_space(0)
+    # No move starts beside a replica that is down.
+    cluster.kill_nodes(2)
+    wait_until(lambda: "Down: 3" in cluster.run_admin("node", "status").stdout, "node 3 is down")
+    cluster.run_admin("node", "remove", 4, "--no-wait")
+    error = read_error(cluster, "node", "replace", 4, "--with", spare_id, "--no-wait")
+    check_promise(f"node {spare_id} would receive" in error, True, f"the refusal; error={error!r}")

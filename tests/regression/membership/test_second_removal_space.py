@@ -12,6 +12,8 @@ from support.recovery_accidents import run_concurrently
 FIRST_INDEX, SECOND_INDEX, TARGET_INDEX = 0, 3, 6
 # The second node has 85 to 128 replicas, and both have 171.
 FREE_REPLICA_COUNT = 135
+# With less free space, a node refuses writes.
+RESERVED_BYTES = 256 << 20
 
 
 def test_second_removal_is_refused_if_both_do_not_fit(new_cluster: LocalCluster) -> None:
@@ -24,11 +26,14 @@ def test_second_removal_is_refused_if_both_do_not_fit(new_cluster: LocalCluster)
         cluster.run_admin("compact", index=node.index)
     replica_bytes = sum(node["store_bytes"] for node in cluster.read_cluster_status()["nodes"]) / (3 * 256)
     disk.report_free_space(int(FREE_REPLICA_COUNT * replica_bytes))
+    result = cluster.run_admin("node", "remove", FIRST_INDEX + 1, "--no-wait", index=1, check=False)
+    check_promise(result.returncode, 1, "K1588: exit status of a removal that would use the target's reserve")
+    disk.report_free_space(RESERVED_BYTES + int(FREE_REPLICA_COUNT * replica_bytes))
     cluster.run_admin("node", "remove", FIRST_INDEX + 1, "--no-wait", index=1)
 
     result = cluster.run_admin("node", "remove", SECOND_INDEX + 1, "--no-wait", index=1, check=False)
 
     check_promise(result.returncode, 1, "exit status of the second removal")
     assert f"node {TARGET_INDEX + 1} would receive" in result.stderr
-    disk.report_free_space(int(2 * FREE_REPLICA_COUNT * replica_bytes))
+    disk.report_free_space(RESERVED_BYTES + int(2 * FREE_REPLICA_COUNT * replica_bytes))
     cluster.run_admin("node", "remove", SECOND_INDEX + 1, "--no-wait", index=1)

@@ -8,7 +8,7 @@ import pytest
 from support.admin_relay import is_opened_by, start_relayed_cluster
 from support.cluster import BINARY, LocalCluster
 from support.item_table import try_statement
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.release_clusters import COUNT_ITEMS, insert_items, switch_release
 from support.releases import NEW_RELEASE, PREVIOUS_RELEASE
 from support.rolls import run_roll
@@ -53,6 +53,17 @@ def test_roll_does_not_restart_serving_nodes_whose_admin_ports_are_rejected(new_
         report = run_roll(cluster, NEW_RELEASE, "--timeout=10")
         check_promise(report["batches"], [], "the restarted nodes")
         assert "accepts clients" in report["stop_reason"]
+
+
+@mark_open_bug("L35")
+def test_roll_does_not_restart_serving_nodes_whose_ports_are_all_rejected(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    with start_relayed_cluster(cluster, 3, rejects_cql=True) as relay:
+        relay.refuse_connections(1)
+        relay.refuse_connections(2)
+        batches = run_roll(cluster, NEW_RELEASE, "--timeout=10")["batches"]
+        assert sum(map(len, batches)) <= 1
+        check_promise(batches, [], "the restarted nodes")
 
 
 @pytest.mark.parametrize("can_fetch_record", [True, False])

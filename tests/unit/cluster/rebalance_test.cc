@@ -181,7 +181,8 @@ TEST_F(RebalanceTest, LostRackIsReplacedOnlyAsFarAsItsReplicasFitTogether) {
   record_ = test::make_record_with_racks(24, 4);
   expire_nodes(make_east_ids(0, 4));
   // Each member has 32 replicas of one byte, so a removal adds 8 bytes to each of the four others.
-  for (const NodeId node_id : make_east_ids(4, 4)) observation_.disk_usages[node_id] = {32, 20};
+  constexpr double kReservedBytes = 256 << 20;
+  for (const NodeId node_id : make_east_ids(4, 4)) observation_.disk_usages[node_id] = {32, kReservedBytes + 20};
   for (int step_count = 0; step_count < 3; ++step_count) {
     apply_rebalance_step(record_, observation_, {.max_moves_per_node = 4});
     EXPECT_EQ(list_members(record_, 0, Member::LEAVING).size(), 2) << "step_count=" << step_count;

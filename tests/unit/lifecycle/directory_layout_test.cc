@@ -83,10 +83,8 @@ TEST(DirectoryLayoutTest, KeepsDataThatLiesBesideMarkerOfInterruptedInitializati
   EXPECT_EQ(storage::read_file(disk, "/node/lost/1/rows/000007.sst").value(), "data");
 }
 
-TEST(DirectoryLayoutCrashTest, ManifestIsOldOrNewAfterCrashAtEveryOperation) {
+void check_manifest_replacement(const format::Manifest& new_manifest) {
   const format::Manifest old_manifest = format::make_manifest(format::kOldestFormat);
-  format::Manifest new_manifest = old_manifest;
-  new_manifest.features.push_back({.name = std::string(2000, 'x')});
   test::run_crash_pairs([&](test::CrashCase& crashes) {
     create_node_directory(crashes.get_disk());
     DirectoryLayout layout(crashes.get_disk(), kPath);
@@ -97,6 +95,15 @@ TEST(DirectoryLayoutCrashTest, ManifestIsOldOrNewAfterCrashAtEveryOperation) {
     const bool was_acknowledged = !crashes.has_first_crashed() || !crashes.has_second_crashed();
     EXPECT_TRUE(manifest == new_manifest || (manifest == old_manifest && !was_acknowledged));
   });
+}
+
+TEST(DirectoryLayoutCrashTest, ManifestIsOldOrNewAfterCrashAtEveryOperation) {
+  format::Manifest large_manifest = format::make_manifest(format::kOldestFormat);
+  large_manifest.features.push_back({.name = std::string(2000, 'x')});
+  check_manifest_replacement(large_manifest);
+  // This one uses the reserved file.
+  check_manifest_replacement(
+      format::upgrade_manifest(format::make_manifest(format::kOldestFormat), format::kNewestFormat));
 }
 
 }  // namespace

@@ -224,6 +224,11 @@ TEST(ClusterStatusTest, HandoverIsHealthyUntilItTimesOutButPermitsNoStop) {
               HasSubstr("handover"));
   source.clear_handed_over_shards();
   EXPECT_EQ(cluster.get_status().health(), kDegraded);
+
+  // K1584. A target that is cut off cannot take the vote.
+  source.add_handed_over_shards(0);
+  cluster.cut_link(5 - source_id, cluster.record.shards(0).node_ids(1));
+  EXPECT_EQ(cluster.get_status().shards(0).voting_node_ids_size(), 2);
 }
 
 TEST(ClusterStatusTest, LagIgnoresTheOutdatedViewOfDisconnectedPeer) {
