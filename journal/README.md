@@ -152,6 +152,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 ## Operations
 
 - [Founding, cluster identity and partly restored directories](founding.md)
+- [Shards that wait for an operator](blocked-shards.md)
 - [The start of a large cluster](cold-start.md)
 - [Gossip: hints that each node checks itself](gossip.md)
 - [Adding, removing and replacing nodes](rebalancing.md)

@@ -109,7 +109,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K102](bugs/K102-replace-of-full-disk.md) | Replacing a node with a full disk never ends | fixed | `tests/regression/membership/test_move_faults.py::test_node_with_full_disk_is_replaced` |
 | [K103](bugs/K103-removed-node-stops-rolled-back-cluster.md) | A removed node that began a finalization stops every rolled-back node | fixed | `tests/regression/upgrade/test_roll_safety.py::test_removed_node_that_began_finalization_does_not_stop_rolled_back_nodes` |
 | [K104](bugs/K104-recover-completion.md) | `recover` waits for a day, or reports success too early | fixed | `tests/regression/recovery/test_recover_completion.py`, `tests/regression/recovery/test_recovery_without_clock.py` |
-| [K105](bugs/K105-pending-entry-pins-log.md) | One pending entry keeps the whole log, past its cap | partly fixed | `tests/regression/durability/test_log_cap_with_pending_entry.py` |
+| [K105](bugs/K105-pending-entry-pins-log.md) | One pending entry keeps the whole log, past its cap | fixed | `tests/regression/durability/test_log_cap_with_pending_entry.py`, `PinnedLogTest.EntriesBeyondGapKeepNoOldLogAndSurviveRestart` |
 | [K106](bugs/K106-unrestorable-backup.md) | A backup with many narrow rows, or a role with many grants, cannot be restored | fixed | `tests/regression/backup/test_restore_of_narrow_rows.py::test_shard_with_many_narrow_rows_is_restored`, `tests/regression/backup/test_restored_roles.py::test_role_with_many_grants_is_restored` |
 | [K107](bugs/K107-old-backup-command-loops.md) | The backup command of release 0.3 loops on a newer node | fixed | `tests/upgrade/test_backup_releases.py` |
 | [K108](bugs/K108-truncated-table-file.md) | Compacting a truncated table file aborts the node | fixed | `tests/regression/damage/test_truncated_table_file.py` |
@@ -665,6 +665,15 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1501](bugs/K1501-late-write-superseded-by-list-edit.md) | A late write is acknowledged without logging, although its successor has read the list | fixed | `DelayedStatementTest.LateDeletionIsNotSupersededByUpdateByIndex` |
 | [K1502](bugs/K1502-driver-scenario-has-old-timely-age.md) | The `driver` scenario reports the documented refusal of a client whose clock is 33 ms behind | fixed | `simulate --scenario driver` |
 | [K1580](bugs/K1580-swapped-replacement-removes-spare.md) | `node replace` with swapped arguments removes the spare for good | fixed | `tests/regression/membership/test_refused_member_changes.py` |
+| [K1581](bugs/K1581-replaced-volumes-return.md) | Two nodes that each started once without their volumes leave their common shards without a quorum | impossible | `MissingVolumesTest.ShardContinuesIfNoWriteIsMissing` in `tests/simulation/blocked_shard_test.cc`, expected to fail |
+| [K1582](bugs/K1582-empty-founder-ignores-its-address.md) | A founder with an empty disk starts with another address than the cluster record's | fixed | `StartupPlanTest.EmptyFounderWithAnotherAddressIsRefused` |
+| [K1583](bugs/K1583-offer-freezes-evicted-copy.md) | An offer to an evicted replica makes `recover` freeze its copy | fixed | `AbsentReplicaTest.EvictedReplicaIsOfferedNoEntry` |
+| [K1584](bugs/K1584-cut-off-move-target-counts-as-voting.md) | `status` counts the handover to a cut-off target as a vote | fixed | `ClusterStatusTest.HandoverIsHealthyUntilItTimesOutButPermitsNoStop` |
+| [K1585](bugs/K1585-addition-reports-balance-without-replicas.md) | `node add` reports a balanced cluster although the new node has no replica | fixed | `tests/regression/membership/test_refused_member_changes.py` |
+| [K1586](bugs/K1586-replacement-of-leaving-node-checks-no-space.md) | `node replace` of a leaving node checks no space | fixed | `tests/regression/membership/test_refused_member_changes.py` |
+| [K1587](bugs/K1587-recover-waits-for-partitioned-node.md) | `recover` waits without a reason beside a partitioned node that answers it | fixed | `tests/regression/recovery/test_recover_beside_partition.py` |
+| [K1588](bugs/K1588-removal-uses-target-reserve.md) | `node remove` accepts a target that would then refuse writes | fixed | `tests/regression/membership/test_second_removal_space.py` |
+| [K1589](bugs/K1589-accepted-loss-leaves-replicas-different.md) | `repair --accept-loss` can leave a deleted row on one replica only | fixed | `RacingRepairTest.PeersAgreeAfterAcceptedLoss` |
 | [K1620](bugs/K1620-catalog-change-without-clock.md) | A schema or role change without a clock misleads later restores | fixed | `SessionTest.SchemaChangeNeedsTheClock`, `ArchiverTest.SuccessorWithTheSameCreationTimeDoesNotHideDroppedKeyspace` |
 | [K1621](bugs/K1621-archive-omits-new-keyspace.md) | `archive --once` exits with 0 although a new keyspace's first writes are not archived | fixed | `NewKeyspaceTest` and `ArchiverTest.SelectedKeyspaceThatLivesBetweenTwoRoundsIsArchived` in `tests/unit/cli/archiver_test.cc` |
 | [K1622](bugs/K1622-export-omits-unfinished-shards.md) | An export omits the shards of an unfinished rebuild without a warning | fixed | `tests/regression/recovery/test_incomplete_export.py::test_export_and_its_restore_name_the_missing_shards` |

@@ -8,7 +8,6 @@ Model testers and the authors of fixes saw or read these. None has been confirme
 | An orphaned store in the `damage` simulation, at seed 250 or 297. | An intermediate build |
 | An import matches tables by name, so it may miss one that is re-created during the comparison. It stores nothing wrong: a re-creation here fences the copy, and one in the source alone is a change that was not written to both sides. | Code |
 | Beside a paused node, conditional writes timed out 17 times, and 6 times on `49b377b`. | Six pauses each |
-| `upgrade roll` takes a firewall's rejection for proof that a node has stopped. | Code |
 | Catch-up after lossy, jittery links may be slower since the fix of K300: 7.4 to 13.7 s, against 3.7 to 4.9 s. | Three and two runs |
 | The removal of a node whose syncs take 20 s was unfinished after 210 s. | Seen on two builds |
 | 76 misordered writes, wrong lists, missing values and torn reads during an upgrade from 0.3. The nine that were traced had coordinators on 0.3 (K124). | One run |
@@ -17,16 +16,13 @@ Model testers and the authors of fixes saw or read these. None has been confirme
 | The Java driver caches prepared statements until a garbage collection, so preparing again has no effect until then. | Seen once |
 | The Python driver raised `NoHostAvailable` for 2 s after a region's three nodes had restarted within 25 s. | Seen once, beside 0.4 |
 | An erased founder got no cluster record for 14 s while only spares held it. | Seen once |
-| `recover` times out if a partitioned node's admin port still answers, and takes 40 s beside a paused member. | Seen on two builds |
 | A recovered image that later receives a replica of a shard that was never recovered may still restart as an old disk, and is then rebuilt (see K400). | Code |
 | Two returning copies, one of them the target of a lost move, can vote with each other for the round trip until a recovered replica answers them. Their writes end in frozen copies. | Code |
 | A node that is paused across several snapshots of one backup may keep one of them for an hour. | Code |
 | Without a fault or a WAN, truncations beside concurrent writes were cancelled. | 2 of 4, on a loaded machine |
 | Before finalization, the restore of a 16 MB row of release 0.3 fails with "node is overloaded". | Seen once |
 | A replaced node without replicas was still leaving after 100 s, behind another removal's stuck moves. | 2 of 2 runs |
-| The automatic replacement's space check ignores earlier removals, and `node replace` of a leaving node checks no space. | Code |
 | A backup may loop if every replica has a different bad block in one large partition. | Code |
-| With its region's only node down, `node add` reported "balanced", although the new node held no replica. | Seen once |
 | With a version lead of 150 ms and one node down, a conditional insert just after its table's re-creation timed out. | Seen three times |
 | Eight concurrent `ALTER TYPE` statements in one keyspace take up to 9.8 s, near the Python driver's timeout; 8.2 s before K337. | A few runs |
 | `--discard-exported` stopped with "changed meanwhile; run the command again" during rebalancing. | Seen once |
