@@ -1,6 +1,6 @@
 # F6: One update by index overwrites two elements after a write USING TIMESTAMP
 
-- **State:** partly fixed; one schedule remains possible by reading
+- **State:** fixed
 - **Found by:** a tester (a model), for prepends; the deletions and assignments by reading
 - **Test:** `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend`, `BackdatedDeletionTest`
 
@@ -17,16 +17,17 @@ The check for shifted indexes skipped cells with lower versions, although their 
 
 A prepended element is dated by the request's version in its key.
 
-A backdated tombstone does not show when it was sent. It refuses the edit if its timestamp is under 10 s older, and the attempt is late or finds an
-element that another attempt may have updated. If that element has the edit's own microsecond, a tombstone of any age does, for the backfill mode.
+A backdated tombstone does not show when it was sent. It refuses the edit if its request may be at or above the edit's version: the table's write mark in
+the shard, and the highest version that the replica has seen in the partition, are both that high. The edit's barrier orders a lower request.
 
-Refusing every edit beside such a tombstone would fail a timely `SET l[0]` for 10 s after each `INSERT ... USING TIMESTAMP`.
+| Option | Result |
+| --- | --- |
+| Refuse every edit beside such a tombstone | Not built. It would fail `SET l[0]` after each `INSERT ... USING TIMESTAMP`. |
+| Refuse late attempts, and those that find an updated element, if the timestamp is under 10 s older | The first fix. Its remainder was thought to need two stalls, but two timely attempts on the reference WAN disagreed in 9 of 51 simulated schedules without one. It also refused late edits long after the deletion. |
+| Only the partition's highest version | Not built. Any concurrent write would refuse the edits of a backfilled list, for good. |
+| Only the write mark | Not built. An application that always uses the clause raises it all the time. |
 
 ## Cost
 
-Those edits get `WriteTimeout` without effect.
-
-## Remainder
-
-Two attempts can still disagree if the backdated deletion falls between their reads, neither is committed when the other reads, and the
-one that reads last is timely or the deletion is over 10 s old. That needs both attempts to stall. It has not been reproduced.
+An edit by index of a list with such a tombstone gets `WriteTimeout` without effect if both its partition and, with the clause, its table's shard are written meanwhile. It makes one more local read.
+Between close regions, an edit by index now makes the local search that it already made on a WAN.

@@ -1,9 +1,9 @@
 # K1141: An overtaken conditional write is refuted by rows that lack a lower write
 
-- **State:** open; fixed for a lower write that stores a value which is still there
+- **State:** partly fixed
 - **Found by:** reading, while fixing [F13](F13-refutation-misses-lower-write.md)
-- **Test:** `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`; `RowsOfArrivalDoNotRefuteWithoutLowerDeletion` is an expected failure
-- **Known issue:** A conditional write that queues behind another and is then overtaken by a later write can answer "not applied" with values that lack a concurrent lower write, if that deleted them or has been overwritten.
+- **Test:** `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`, `RowsOfArrivalDoNotRefuteWithoutLowerDeletion`; `RowsOfArrivalDoNotRefuteWithoutLowerWriteOfIsolatedNode` is an expected failure
+- **Known issue:** A conditional write that queues behind another and is then overtaken by a later write can answer "not applied" with values that lack a lower write that a fault has delayed, if that deleted them or has been overwritten.
 
 ## Symptom
 
@@ -16,6 +16,9 @@ Such a write cannot be applied. To spare it a timeout, [K5](K5-waiting-condition
 ## Fix
 
 The deciding round has passed its barrier. If its rows have a cell below the operation's start that the earlier rows lack, those do not count.
+
+Nor do they if a lower write has reserved the tested cells at the start or the end of the read. That covers the writes that are slow without a fault, also if they delete or are overwritten.
+A plain write that a fault keeps in its origin has no reservation, and remains.
 
 | Option for the remainder | Result |
 | --- | --- |

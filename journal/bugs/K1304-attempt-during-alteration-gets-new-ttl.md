@@ -1,8 +1,8 @@
 # K1304: A delayed attempt of a write that overlapped `ALTER TABLE` gets the new default TTL
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts`
+- **Test:** `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts`; `DelayedStatementTest.AttemptOfIsolatedNodeKeepsAcknowledgedDefaultTtl` is an expected failure
 
 ## Symptom
 
@@ -20,4 +20,14 @@ the descriptor is agreed before that time is known.
 
 ## Cost
 
-Such an attempt gets `WriteTimeout` without effect, and so does a late write that changes only the TTL that a call with the same timestamp gave. Two attempts that are uncommitted at once do not see each other, and either default can then win.
+Such an attempt gets `WriteTimeout` without effect, and so does a late write that changes only the TTL that a call with the same timestamp gave.
+
+## Remainder
+
+An attempt that a fault keeps uncommitted during the other's check can replace the acknowledged default later.
+A timely attempt that waits in its node is [K1642](K1642-waiting-attempt-gets-new-default-ttl.md).
+
+| Option | Result |
+| --- | --- |
+| Rank the new default above the previous one | Not built. The only free bits are those of repetitions, which would put the attempt above the tied write that follows it on its connection. |
+| Date the change in a second revision, once all floors have risen | Not built. It is exact, but needs a further round of `ALTER TABLE` and a new format. |

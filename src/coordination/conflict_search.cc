@@ -116,10 +116,10 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
   void search_chunk(const cluster::ScrubReply& reply) {
     const auto records = storage::decode_chunk(search_.shard_id, reply.chunk());
     if (!records.ok()) return on_done_(records.status());
-    if (std::ranges::any_of(*records, std::cref(search_.has_conflict)))
-      return on_done_(absl::AbortedError("a later write conflicts"));
     if (reply.has_max_version_micros() && reply.max_version_micros() < search_.min_version_micros)
       return on_done_(absl::OkStatus());
+    if (std::ranges::any_of(*records, std::cref(search_.has_conflict)))
+      return on_done_(absl::AbortedError("a later write conflicts"));
     fetch_chunk(reply.next_cursor().empty() ? storage::encode_record_cursor({.key = end_key_})
                                             : search_.advance_cursor(reply.next_cursor()));
   }
@@ -192,6 +192,13 @@ bool has_later_version(const storage::ChunkRecord& stored, ClockMicros start_mic
   return !reader.is_ok() || reader.get_delete_version().clock_micros > start_micros;
 }
 
+storage::KeyRange make_write_mark_range(ShardId shard_id, const StoreName& store_name) {
+  std::string prefix;
+  storage::append_partition_prefix(prefix, shard_id, kImportStore, kWriteMarkPartitionKey);
+  const std::string mark_key = storage::make_record_key(prefix, RecordKind::kRow, make_import_row_key(store_name));
+  return {mark_key, storage::get_next_key(mark_key)};
+}
+
 // Whether `cell` of a record of `kind` can affect the condition that has read `tested`.
 bool is_tested_cell(const serial::TestedCells& tested, RecordKind kind, const Cell& cell) {
   const ReadRequest& request = tested.read_request;
@@ -241,6 +248,7 @@ void search_conflicts(replication::ShardClient& shard_client,
                [detector, report, index, shard_id = part.shard_id,
                 on_searched = std::move(on_searched)](const absl::Status& status) mutable {
                  report->has_conflict |= detector->has_conflict();
+                 report->overwrites_tied_write |= detector->overwrites_tied_write();
                  if (detector->has_higher_version()) report->overwritten_shard_ids.insert(shard_id);
                  report->superseded_parts[index] = detector->is_superseded();
                  on_searched(status);
@@ -254,12 +262,29 @@ void search_conflicts(replication::ShardClient& shard_client,
 }
 
 void rule_out_overwrites(replication::ShardClient& shard_client, const batch::Part& part, replication::ReadLevel level,
-                         const std::shared_ptr<ConflictDetector>& detector, Callback<bool> on_done) {
+                         const std::shared_ptr<ConflictDetector>& detector, ClockMicros min_backdated_micros,
+                         Callback<bool> on_done) {
   SearchRequest search = make_partition_search(part, detector);
   search.read_level = level;
+  search.min_version_micros = std::min(search.min_version_micros, min_backdated_micros);
+  // The request of a backdated deletion is above neither the write mark nor the partition's highest version.
+  const StoreName store_name = read_mutation_header(part.mutation).value_or(MutationHeader{}).store_name;
+  SearchRequest mark_search{.shard_id = part.shard_id,
+                            .key_ranges = {make_write_mark_range(part.shard_id, store_name)},
+                            .has_conflict =
+                                [min_backdated_micros](const storage::ChunkRecord& stored) {
+                                  return has_later_version(stored, min_backdated_micros - 1);
+                                },
+                            .read_level = level,
+                            .partition = search.partition,
+                            .min_version_micros = min_backdated_micros};
   run_search(shard_client, std::move(search),
-             [detector, on_done = std::move(on_done)](const absl::Status& status) mutable {
-               on_done(status.ok() && !detector->has_conflict());
+             [&shard_client, detector, mark_search = std::move(mark_search),
+              on_done = std::move(on_done)](const absl::Status& status) mutable {
+               if (!status.ok() || detector->has_conflict()) return on_done(false);
+               if (mark_search.min_version_micros == UINT64_MAX || !detector->has_backdated_deletion())
+                 return on_done(true);
+               run_search(shard_client, std::move(mark_search), report_success(std::move(on_done)));
              });
 }
 
@@ -331,12 +356,9 @@ void rule_out_store_writes(replication::ShardClient& shard_client, const StoreNa
                            ClockMicros start_micros, Callback<bool> on_done) {
   const auto make_search = [store_name, start_micros](size_t index) {
     const auto shard_id = static_cast<ShardId>(index);
-    std::string prefix;
-    storage::append_partition_prefix(prefix, shard_id, kImportStore, kWriteMarkPartitionKey);
-    const std::string mark_key = storage::make_record_key(prefix, RecordKind::kRow, make_import_row_key(store_name));
     return SearchRequest{
         .shard_id = shard_id,
-        .key_ranges = {{mark_key, storage::get_next_key(mark_key)}, storage::get_store_range(shard_id, store_name)},
+        .key_ranges = {make_write_mark_range(shard_id, store_name), storage::get_store_range(shard_id, store_name)},
         .has_conflict =
             [start_micros](const storage::ChunkRecord& stored) { return has_later_version(stored, start_micros); },
         .chunk_bytes = kStoreChunkBytes,

@@ -16,6 +16,7 @@ struct ConflictReport {
   // Not kSuccess if the replicas could not be read.
   replication::Outcome outcome = replication::Outcome::kSuccess;
   bool has_conflict = false;
+  bool overwrites_tied_write = false;       // See ConflictDetector.
   std::set<ShardId> overwritten_shard_ids;  // See ConflictDetector::has_higher_version.
   std::vector<bool> superseded_parts;       // By index; see ConflictDetector::is_superseded.
 };
@@ -38,7 +39,8 @@ void find_later_version(replication::ShardClient& shard_client, ShardId shard_id
 
 // As the functions of Database. `detector` is that of `part`.
 void rule_out_overwrites(replication::ShardClient& shard_client, const batch::Part& part, replication::ReadLevel level,
-                         const std::shared_ptr<ConflictDetector>& detector, Callback<bool> on_done);
+                         const std::shared_ptr<ConflictDetector>& detector, ClockMicros min_backdated_micros,
+                         Callback<bool> on_done);
 void rule_out_store_writes(replication::ShardClient& shard_client, const StoreName& store_name,
                            ClockMicros start_micros, Callback<bool> on_done);
 

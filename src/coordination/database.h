@@ -70,9 +70,10 @@ class Database {
   virtual void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
                                   Callback<serial::SerialResult> on_done) = 0;
 
-  // Reports true if applying the stamped `part` now would undo no higher write that a read at `level` sees. See
-  // ConflictDetector for `min_backdated_micros`. If the arrival of `assigned` is an interval, the earlier writes of its
-  // connection do not count, and the other additions to its lists from that interval do.
+  // Reports true if applying the stamped `part` now would undo no higher write that a read at `level` sees. A deletion
+  // with an explicit timestamp counts as one if its request may have a version of at least `min_backdated_micros`. If
+  // the arrival of `assigned` is an interval, the earlier writes of its connection do not count, and the other
+  // additions to its lists from that interval do.
   virtual void rule_out_overwrites(const clock::AssignedVersion& assigned, const batch::Part& part,
                                    replication::ReadLevel level, ClockMicros min_backdated_micros,
                                    Callback<bool> on_done) = 0;

@@ -93,7 +93,7 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
     queue_.finish_search(search);
     if (report.outcome == Outcome::kSuccess && !report.has_conflict) {
       // The write may hide an equal one of another connection from the searches of its own connection's next writes.
-      if (assigned.has_uncertain_arrival() && !report.overwritten_shard_ids.empty())
+      if (assigned.has_uncertain_arrival() ? !report.overwritten_shard_ids.empty() : report.overwrites_tied_write)
         send_order_.forget_write(assigned.version);
       const Outcome outcome = co_await publish_committed_writes(report.overwritten_shard_ids);
       if (outcome != Outcome::kSuccess) co_return Admission{outcome};

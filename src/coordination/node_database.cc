@@ -334,14 +334,14 @@ void NodeDatabase::rule_out_overwrites(const AssignedVersion& assigned, const ba
                                        replication::ReadLevel level, ClockMicros min_backdated_micros,
                                        Callback<bool> on_done) {
   const auto detector = std::make_shared<ConflictDetector>(part.mutation);
-  detector->count_backdated_deletions(min_backdated_micros);
   if (assigned.min_version_micros != 0) {
     detector->count_list_additions(assigned.version.clock_micros);
     detector->ignore_ordered_writes([this, assigned](const Version& version) {
       return version < assigned.version && late_write_gate_.get_send_order().has_same_connection(version, assigned);
     });
   }
-  coordination::rule_out_overwrites(environment_.shard_client, part, level, detector, std::move(on_done));
+  coordination::rule_out_overwrites(environment_.shard_client, part, level, detector, min_backdated_micros,
+                                    std::move(on_done));
 }
 
 void NodeDatabase::rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros,

@@ -199,6 +199,10 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
 
 void ConflictDetector::add_stored_range(std::string_view start, std::string_view end, const Version& version) {
   has_higher_version_ |= !deleted_ranges_.empty();
+  const auto overlaps_range = [&](const ClusteringRange& range) {
+    return (end.empty() || range.start < end) && (range.end.empty() || start < range.end);
+  };
+  if (std::ranges::any_of(deleted_ranges_, overlaps_range)) record_overwrite(version);
   for (auto row = rows_.lower_bound(start); row != rows_.end() && (end.empty() || row->first < end); ++row) {
     cover_row(row->second, version);
   }
@@ -207,15 +211,21 @@ void ConflictDetector::add_stored_range(std::string_view start, std::string_view
 void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record) {
   RecordReader reader(record);
   const bool deletes_row = row.is_deleted || is_in_deleted_range;
-  if (may_follow_mutation(reader.get_delete_version())) cover_row(row, reader.get_delete_version());
+  if (may_follow_mutation(reader.get_delete_version())) {
+    cover_row(row, reader.get_delete_version());
+    if (deletes_row) record_overwrite(reader.get_delete_version());
+  }
   if (!row.cells.empty()) check_backdated_deletion(reader.get_delete_version());
   for (Cell stored; reader.read_cell(stored);) {
     if (is_explicit_version(stored.version)) add_backdated_cell(row, stored);
     // An attempt of the same call, also on the same connection, may have been acknowledged with another default TTL.
-    if (!is_conditional_ && stored.version.clock_micros == version_.clock_micros && stored.version <= version_) {
+    const bool is_tied = stored.version.clock_micros == version_.clock_micros && stored.version <= version_;
+    if (!is_conditional_ && (is_tied || is_explicit_version(stored.version))) {
       has_concurrent_write_ |= std::ranges::any_of(
           find_equal_cells(row.cells, stored, stored.is_element ? has_lower_key : has_lower_attribute_id),
-          [&](const Cell& written) { return differs_only_in_expiry(stored, written); });
+          [&](const Cell& written) {
+            return (is_tied || written.version == stored.version) && differs_only_in_expiry(stored, written);
+          });
     }
     if (!may_follow_mutation(stored.version)) continue;
     if (stored.is_element && !stored.is_tombstone && is_updated_by_index(stored.element_key, stored.version) &&
@@ -223,6 +233,7 @@ void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range,
       first_edit_micros_ = std::min(first_edit_micros_, stored.version.clock_micros);
     }
     has_higher_version_ |= deletes_row;
+    if (deletes_row) record_overwrite(stored.version);
     if (deletes_row && !stored.is_tombstone) record_override(stored.version);
     add_stored_cell(row, stored);
   }
@@ -241,6 +252,7 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
     if (!cells.front().is_element && !cells.front().is_tombstone) return check_index_shift(row, stored);
     if (is_added_at(stored.element_key, stored.version) && row.extended_lists.contains(stored.attribute_id))
       check_addition_order(stored.version);
+    if (replaces_collection) record_overwrite(stored.version);
     cells = find_equal_cells(cells, stored, has_lower_key);
     const bool is_repeated = compares_elements && !cells.empty() && is_same_change(stored, cells.front());
     if (replaces_collection && !stored.is_tombstone && !is_repeated) record_override(stored.version);
@@ -248,6 +260,7 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
   for (WrittenCell& written : cells) {
     written.cover_micros = std::min(written.cover_micros, stored.version.clock_micros);
     if (stored.is_element) written.element_version = std::max(written.element_version, stored.version);
+    if (stored.is_element == written.is_element) record_overwrite(stored.version);
     if (is_same_change(stored, written)) continue;
     if (compares_elements && written.is_element && !stored.is_element) {
       written.assignment_version = std::max(written.assignment_version, stored.version);
@@ -274,7 +287,7 @@ void ConflictDetector::add_backdated_cell(WrittenRow& row, const Cell& stored) {
 }
 
 void ConflictDetector::check_backdated_deletion(const Version& version) {
-  has_concurrent_write_ |= is_explicit_version(version) && version.clock_micros >= min_backdated_micros_;
+  has_backdated_deletion_ |= is_explicit_version(version);
 }
 
 void ConflictDetector::check_addition_order(const Version& version) {
@@ -310,6 +323,13 @@ void ConflictDetector::record_override(const Version& version) {
   first_override_micros_ = std::min(first_override_micros_, version.clock_micros);
   // Replicas apply the writes of one coordinator in the order of logging, so none lacks such a successor.
   may_hide_concurrent_write_ |= version.writer_id != version_.writer_id;
+}
+
+void ConflictDetector::record_overwrite(const Version& version) {
+  if (is_ballot_version(version)) return;
+  later_writes_.max_overwritten_micros = std::max(later_writes_.max_overwritten_micros, version.clock_micros);
+  overwrites_tied_write_ |=
+      version.clock_micros == version_.clock_micros && has_same_connection_ && !has_same_connection_(version);
 }
 
 bool ConflictDetector::is_successor(const Version& version) const {

@@ -15,10 +15,12 @@
 
 namespace tidemark {
 
-// The stored writes that have higher versions than a mutation, and do not commute with it.
+// The stored writes that have higher versions than a mutation.
 struct LaterWrites {
   std::set<Version> overriding_versions;  // Of those that override a different change.
   Version latest_list_addition;           // To a list that the mutation adds to.
+  // Of the plain writes whose versions the mutation would replace, even with an equal change.
+  ClockMicros max_overwritten_micros = 0;
 };
 
 // Decides from the stored records of a partition whether a mutation would give the same data with any higher version up
@@ -40,9 +42,6 @@ class ConflictDetector {
 
   ConflictDetector(const ConflictDetector&) = delete;
   ConflictDetector& operator=(const ConflictDetector&) = delete;
-
-  // Makes each deletion or assignment with an explicit timestamp of at least `min_micros` a concurrent write.
-  void count_backdated_deletions(ClockMicros min_micros) { min_backdated_micros_ = min_micros; }
 
   // Makes each write with the mutation's timestamp count like one with a higher version, unless `has_same_connection`
   // holds for it, or the mutation is a delete that outranks it. The counters of different connections do not show which
@@ -80,6 +79,13 @@ class ConflictDetector {
 
   // Whether a higher version may hide a concurrent write, which a replica that lacks the former would still show.
   [[nodiscard]] bool has_higher_version() const { return has_higher_version_; }
+
+  // Whether the mutation may replace the version of a write that counts because of count_tied_writes.
+  [[nodiscard]] bool overwrites_tied_write() const { return overwrites_tied_write_; }
+
+  // Whether a deletion or assignment with an explicit timestamp covers a cell of the mutation. Its version does not
+  // show when it was sent.
+  [[nodiscard]] bool has_backdated_deletion() const { return has_backdated_deletion_; }
 
   // Requires the constructor for a conditional write.
   [[nodiscard]] const LaterWrites& get_later_writes() const { return later_writes_; }
@@ -126,6 +132,8 @@ class ConflictDetector {
   void cover_row(WrittenRow& row, const Version& version);
   // Records that the write with `version` overrides a different change of the mutation.
   void record_override(const Version& version);
+  // Records that the mutation would hide `version` from later searches, if it were stored above that.
+  void record_overwrite(const Version& version);
   [[nodiscard]] bool is_successor(const Version& version) const;
 
   Version version_;
@@ -134,7 +142,6 @@ class ConflictDetector {
   SendOrder has_same_connection_;
   SendOrder is_ordered_;
   ClockMicros max_addition_micros_ = 0;
-  ClockMicros min_backdated_micros_ = kNeverMicros;
   bool is_conditional_ = false;
   bool deletes_partition_ = false;
   bool changes_one_cell_ = false;
@@ -145,6 +152,8 @@ class ConflictDetector {
   bool has_higher_version_ = false;
   bool has_concurrent_write_ = false;
   bool may_hide_concurrent_write_ = false;
+  bool overwrites_tied_write_ = false;
+  bool has_backdated_deletion_ = false;
   ClockMicros partition_cover_micros_ = kNeverMicros;
   ClockMicros first_override_micros_ = kNeverMicros;
   ClockMicros first_edit_micros_ =

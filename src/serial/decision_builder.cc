@@ -82,6 +82,11 @@ std::optional<OperationResult> DecisionBuilder::run_operation(const Operation& o
                             : make_result(OperationResult::NOT_APPLIED, ballot_, view.rows);
 }
 
+void DecisionBuilder::record_overwritten_write(ClockMicros version_micros) {
+  // A write above the ballot remains, but may stand for a lower one.
+  latest_starts_.write_micros = std::max(latest_starts_.write_micros, std::min(version_micros, ballot_.clock_micros));
+}
+
 bool DecisionBuilder::refutes_own_condition(const Operation& operation) const {
   const View& view = views_.at(operation.read_request());
   std::string mutation = operation.mutation();

@@ -36,6 +36,9 @@ class DecisionBuilder {
   // it would be applied and `may_apply` is false. A result is valid only once the decision is committed.
   std::optional<OperationResult> run_operation(const Operation& operation, bool may_apply);
 
+  // Records that an applied operation replaces the version of a plain write, so that later ballots cannot find that.
+  void record_overwritten_write(ClockMicros version_micros);
+
   // Whether the condition would be false after the operation, as the first of the decision. Requires has_rows.
   [[nodiscard]] bool refutes_own_condition(const Operation& operation) const;
 

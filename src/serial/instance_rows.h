@@ -36,7 +36,7 @@ using Verdicts = std::map<uint64_t, Verdict>;  // By operation id.
 // The latest starts of the requests that decisions have completed. Zero stands for none.
 struct LatestStarts {
   ClockMicros read_micros = 0;   // The highest Operation.fence_micros.
-  ClockMicros write_micros = 0;  // Of the applied operations.
+  ClockMicros write_micros = 0;  // Of the applied operations, and of the plain writes that they have overwritten.
 };
 
 struct InstanceState {

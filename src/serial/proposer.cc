@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/check.h"
 #include "model/mutation.h"
+#include "serial/footprint.h"
 #include "serial/operation_order.h"
 #include "serial/serial_client.h"
 #include "serial/timeouts.h"
@@ -58,7 +59,7 @@ void Proposer::submit_operation(ShardId shard_id, const std::string& instance_ke
   // The leader keeps the instance, and with it the turns, between the rounds of a contended partition.
   if (environment_.region == 0 && pending.operation.coordinator_region() != 0) mark_contended(key);
   instance.closed_micros = std::max(instance.closed_micros, closed_micros);
-  if (instance.is_running && !pending.operation.mutation().empty()) read_arrival_rows(shard_id, pending);
+  if (instance.is_running && !pending.operation.mutation().empty()) read_arrival_rows(key, pending);
   instance.queue.push_back(std::move(pending));
   if (!std::exchange(instance.is_running, true)) environment_.scheduler.defer_task([this, key] { start_round(key); });
 }
@@ -89,19 +90,28 @@ void Proposer::settle_instance(ShardId shard_id, const std::string& instance_key
 
 // A later write may satisfy the condition of a waiting operation, as the release of a lock does. The operation must not
 // undo that write, and these rows let it answer "not applied" instead of failing.
-void Proposer::read_arrival_rows(ShardId shard_id, PendingOperation& pending) {
+void Proposer::read_arrival_rows(const Key& key, PendingOperation& pending) {
+  // The read has no barrier, so it may show a write without a lower one that is slow enough to need a reservation.
+  const auto tests_reserved_cells = [this, key, min_micros = pending.operation.min_micros(),
+                                     tested_cells = environment_.find_tested_cells(pending.operation.condition())] {
+    Footprint cells;
+    reservations_.find_reserved_cells(key.first, key.second, min_micros, {.has_lower_writes = true}, cells);
+    return do_footprints_overlap(tested_cells, cells);
+  };
   absl::StatusOr<ReadRequest> request = decode_read_request(pending.operation.read_request());
-  if (!request.ok() || arrival_row_budget_.is_exhausted(pending.get_tenant_id())) return;
+  if (!request.ok() || arrival_row_budget_.is_exhausted(pending.get_tenant_id()) || tests_reserved_cells()) return;
   request->now_micros = std::max<ClockMicros>(environment_.read_clock().value_or(0), pending.operation.min_micros());
   request->byte_limit = request->row_cost_limit = kMaxArrivalRowBytes;
   pending.arrival_rows = std::make_shared<ArrivalRows>();
   pending.arrival_rows->charge =
       arrival_row_budget_.charge_bytes(pending.get_tenant_id(), size_t{2} * kMaxArrivalRowBytes);
   environment_.shard_client.read_rows(
-      shard_id, replication::ReadLevel::kStrong, encode_read_request(*request),
-      [arrival_rows = pending.arrival_rows, request = *request](replication::ReadResult result) {
-        if (result.outcome == replication::Outcome::kSuccess && is_complete_result(request, result.rows))
+      key.first, replication::ReadLevel::kStrong, encode_read_request(*request),
+      [arrival_rows = pending.arrival_rows, request = *request, tests_reserved_cells](replication::ReadResult result) {
+        if (result.outcome == replication::Outcome::kSuccess && is_complete_result(request, result.rows) &&
+            !tests_reserved_cells()) {
           arrival_rows->rows = std::move(result.rows);
+        }
       });
 }
 

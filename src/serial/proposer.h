@@ -51,7 +51,7 @@ class Proposer {
     std::optional<RegionIndex> favored_region;  // Of the next round.
   };
 
-  void read_arrival_rows(ShardId shard_id, PendingOperation& pending);
+  void read_arrival_rows(const Key& key, PendingOperation& pending);
   void start_round(const Key& key);
   void finish_round(const Key& key, RoundOutput output);
   void await_rival_commit(const Key& key, ClockMicros rival_micros, MonotonicTime deadline);

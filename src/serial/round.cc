@@ -88,7 +88,8 @@ class Round : public std::enable_shared_from_this<Round> {
   struct Evaluation {
     std::optional<OperationResult> result;  // Valid once the decision is committed.
     OrderCheck order = OrderCheck::kPassed;
-    bool is_validated = false;  // Requires kPassed.
+    bool is_validated = false;               // Requires kPassed.
+    ClockMicros max_overwritten_micros = 0;  // See LaterWrites.
   };
 
   void start_ballot(const InstanceState& state) {
@@ -446,17 +447,18 @@ class Round : public std::enable_shared_from_this<Round> {
     environment_.find_later_writes(input_.shard_id, stamp_for_search(operation),
                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
                                        const absl::StatusOr<LaterWrites>& later_writes) mutable {
-                                     PendingOperation& pending = input_.operations[index];
-                                     if (later_writes.ok()) {
-                                       const OrderResult order = check_order(pending.operation, ballot_->get_version(),
-                                                                             latest_starts_, *later_writes);
-                                       evaluations_[index].order = order.check;
-                                       input_.promised_micros = std::max(input_.promised_micros, order.conflict_micros);
-                                     } else {
-                                       pending.result.emplace().set_code(OperationResult::UNAVAILABLE);
-                                     }
+                                     record_later_writes(index, later_writes);
                                      on_checked(later_writes.status());
                                    });
+  }
+
+  void record_later_writes(size_t index, const absl::StatusOr<LaterWrites>& later_writes) {
+    PendingOperation& pending = input_.operations[index];
+    if (!later_writes.ok()) return pending.result.emplace().set_code(OperationResult::UNAVAILABLE);
+    const OrderResult order = check_order(pending.operation, ballot_->get_version(), latest_starts_, *later_writes);
+    evaluations_[index].order = order.check;
+    evaluations_[index].max_overwritten_micros = later_writes->max_overwritten_micros;
+    input_.promised_micros = std::max(input_.promised_micros, order.conflict_micros);
   }
 
   [[nodiscard]] bool is_applicable(size_t index) const {
@@ -556,19 +558,11 @@ class Round : public std::enable_shared_from_this<Round> {
     if (!is_applicable(index) || !evaluations_[index].is_validated) return on_checked(absl::OkStatus());
     environment_.find_later_writes(input_.shard_id, stamp_for_search(input_.operations[index].operation),
                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
-                                       absl::StatusOr<LaterWrites> later_writes) mutable {
-                                     PendingOperation& pending = input_.operations[index];
-                                     if (!later_writes.ok()) {
-                                       pending.result.emplace().set_code(OperationResult::UNAVAILABLE);
-                                       return on_checked(later_writes.status());
-                                     }
+                                       const absl::StatusOr<LaterWrites>& later_writes) mutable {
                                      // A write above the ballot may have hidden a lower one from the condition.
-                                     const OrderResult order = check_order(pending.operation, ballot_->get_version(),
-                                                                           latest_starts_, *later_writes);
-                                     evaluations_[index].order = order.check;
-                                     evaluations_[index].is_validated = order.check == OrderCheck::kPassed;
-                                     input_.promised_micros = std::max(input_.promised_micros, order.conflict_micros);
-                                     on_checked(absl::OkStatus());
+                                     record_later_writes(index, later_writes);
+                                     evaluations_[index].is_validated = is_applicable(index);
+                                     on_checked(later_writes.status());
                                    });
   }
 
@@ -588,7 +582,10 @@ class Round : public std::enable_shared_from_this<Round> {
     std::optional<OperationResult>& result = evaluation.result;
     const bool may_apply = evaluation.is_validated && !pending.was_blocked;
     result = builder_->run_operation(pending.operation, may_apply);
-    pending.is_proposed |= result && result->code() == OperationResult::APPLIED;
+    if (result && result->code() == OperationResult::APPLIED) {
+      pending.is_proposed = true;
+      builder_->record_overwritten_write(evaluation.max_overwritten_micros);
+    }
     if (result || evaluation.order != OrderCheck::kSuperseded) return;
     if (pending.arrival_rows && !pending.arrival_rows->rows.empty() && !has_applied_predecessor(pending.operation) &&
         !builder_->has_missed_write(pending.operation, pending.arrival_rows->rows)) {

@@ -1249,6 +1249,13 @@ PLANTED_BUGS = [
         "cql --with alter,ttls,retries,faults --without conditions,lists,truncate,drop,counters",
     ),
     PlantedBug(
+        "forgetting the plain writes that a decision overwrites (K1640)",
+        "src/serial/round.cc",
+        "record_overwritten_write(evaluation.max_overwritten_micros)",
+        "record_overwritten_write(0)",
+        ScriptedTests("DelayedStatementTest.*BallotHides"),
+    ),
+    PlantedBug(
         "undoing a later removal from a list (F8)",
         "src/serial/round.cc",
         "if (would_undo_removal(operation))",

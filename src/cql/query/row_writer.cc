@@ -107,7 +107,6 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
 
 void RowWriter::finish_row() {
   for (const auto& [attribute_id, list] : lists_) {
-    if (partition_.versions && list.has_stored_elements) find_other_updates(partition_.versions->assigned, list);
     for (auto element = list.elements.rbegin(); element != list.elements.rend(); ++element) {
       if (element->state != ElementState::kPrepended) continue;
       partition_.has_prepended_element = true;
@@ -290,16 +289,6 @@ void RowWriter::check_list_index(const PlainWriteVersions& versions, const List&
       std::any_of(list.elements.begin(), list.elements.begin() + static_cast<ptrdiff_t>(index) + 1,
                   std::bind_front(expires_by, versions.max_expiry_micros));
   partition_.changes_near_expiry |= is_update && expires_by(version.clock_micros + kMaxEffectDelay.count(), element);
-}
-
-void RowWriter::find_other_updates(const Version& version, const List& list) {
-  for (const ListElement& element : list.elements) {
-    if (element.state == ElementState::kStored && element.version.clock_micros >= version.clock_micros &&
-        !is_appended_after(element.key, Version{version.clock_micros})) {
-      partition_.first_other_update_micros =
-          std::min(partition_.first_other_update_micros, element.version.clock_micros);
-    }
-  }
 }
 
 void RowWriter::record_element(const Column& column, std::optional<std::string_view> value, bool is_removed) {

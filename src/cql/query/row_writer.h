@@ -57,9 +57,6 @@ struct PartitionWrite {
   bool has_ambiguous_index = false;
   // An update by index replaces or sets an expiry that can pass before the write takes effect. That shifts indexes.
   bool changes_near_expiry = false;
-  // The lowest clock reading, from that of versions->assigned on, of a list element that the mutation does not update
-  // and that another attempt of it may have updated.
-  ClockMicros first_other_update_micros = UINT64_MAX;
   std::optional<MutationBuilder> read_lists;  // Sets a whole cell for each list that the mutation reads.
   serial::ElementHashes removed_element_hashes;
   serial::ElementHashes stored_element_hashes;  // Only of a conditional write.
@@ -124,7 +121,6 @@ class RowWriter {
   void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
   // Sets the members of partition_ that decide whether a plain write may change the element at `index`.
   void check_list_index(const PlainWriteVersions& versions, const List& list, size_t index, bool is_update);
-  void find_other_updates(const Version& version, const List& list);
   // `spares_assigned_key` keeps the value that a concurrent repetition of the list's assignment gives the element.
   void delete_list_element(const Column& column, std::string_view element_key, bool spares_assigned_key);
   // Adds to the element hashes of partition_. Without `value`, the hash stands for the indexes of the list.

@@ -10,7 +10,6 @@
 #include "cql/query/execution.h"
 #include "cql/query/mutation_set.h"
 #include "cql/query/outcome_error.h"
-#include "model/explicit_timestamp.h"
 #include "model/mutation_extensions.h"
 #include "model/read_request.h"
 #include "model/read_result.h"
@@ -31,6 +30,9 @@ constexpr Duration kReplicationWait = std::chrono::milliseconds(500);
 
 // A request that takes this long to reach its mutations has waited, for example for a descriptor.
 constexpr Duration kMinSuspensionTime = std::chrono::milliseconds(20);
+
+// After a change of a default TTL, replicas accept writes with the previous one until their floors rise.
+constexpr std::chrono::microseconds kDefaultTtlTransitionTime = std::chrono::seconds(10);
 
 // What the write occupies in its coordinator and its replicas. The request's own count covers one row.
 size_t estimate_held_bytes(MutationSet& mutations, bool is_logged) {
@@ -105,7 +107,7 @@ class WriteExecution final : public Execution {
     evaluation_ = std::make_unique<Evaluation>(*this);
     build_mutations(*evaluation_);
     charge_evaluation();
-    if (get_partitions().size() != 1 || !check_evaluation().ok() || needs_reservation() ||
+    if (get_partitions().size() != 1 || !check_evaluation().ok() || needs_reservation() || may_replace_default_ttl() ||
         !work_.try_start_list_accesses(list_accesses(), nullptr) ||
         !work_.try_reserve_state(estimate_held_bytes(evaluation_->mutations, is_logged_)) || !try_order_write()) {
       return false;
@@ -349,6 +351,15 @@ class WriteExecution final : public Execution {
            change_micros <= latest_micros + clock::kMaxTimestampLead / std::chrono::microseconds(1);
   }
 
+  // Whether another attempt may have been acknowledged by now with the previous default TTL.
+  [[nodiscard]] bool may_replace_default_ttl() const {
+    const ClockMicros change_micros = evaluation_->mutations.get_default_ttl_change_micros();
+    const ClockMicros version_micros = assigned_.version.clock_micros;
+    if (change_micros == 0 || version_micros > change_micros + kDefaultTtlTransitionTime.count()) return false;
+    const Duration wait = context_.database.get_hardware_time() - assigned_.start.arrival_time;
+    return assigned_.is_ranked && version_micros < assigned_.max_visible_micros + wait / std::chrono::microseconds(1);
+  }
+
   [[nodiscard]] ListAccesses list_accesses() const {
     const MutationSet& mutations = evaluation_->mutations;
     ListAccesses accesses = mutations.make_row_accesses(ListAccess::Kind::kPlainWrite);
@@ -486,29 +497,21 @@ class WriteExecution final : public Execution {
 
   // The indexes were resolved in the present lists. They are wrong if elements were shifted by a write that started
   // after another attempt of this one could be acknowledged, or that may have preceded this late one. The
-  // writes up to `concurrent_micros` above this one's version do not count.
+  // writes up to `concurrent_micros` above this one's version do not count, unless they have an explicit timestamp.
   Coroutine<absl::Status> check_list_indexes(ClockMicros concurrent_micros) {
-    const Version max_concurrent_version{assigned_.get_min_version().clock_micros + concurrent_micros};
-    if (read_latest_micros() <= max_concurrent_version.clock_micros) co_return absl::OkStatus();
+    const ClockMicros min_micros = assigned_.get_min_version().clock_micros;
+    const Version max_concurrent_version{min_micros + concurrent_micros};
+    if (read_latest_micros() <= min_micros) co_return absl::OkStatus();
     bool are_unchanged = true;
     for (PartitionWrite& partition : get_partitions()) {
       if (!partition.index_probe) continue;
       context_.database.rule_out_overwrites(
           assigned_, finish_part(partition, *partition.index_probe, max_concurrent_version), list_read_level_,
-          find_min_backdated_micros(partition),
+          /*min_backdated_micros=*/min_micros,
           operations_.make_callback([&](bool is_unchanged) { are_unchanged &= is_unchanged; }));
     }
     co_await operations_.wait_for_all();
     co_return are_unchanged ? absl::OkStatus() : describe_timeout(Effect::kNone);
-  }
-
-  // A deletion or assignment with an explicit timestamp does not show when it was sent, so it may have shifted the
-  // elements after another attempt. Returns the lowest such timestamp that makes this attempt fail.
-  [[nodiscard]] ClockMicros find_min_backdated_micros(const PartitionWrite& partition) const {
-    const ClockMicros version_micros = assigned_.version.clock_micros;
-    if (partition.first_other_update_micros == version_micros) return 0;  // The backfill mode accepts any.
-    if (assigned_.is_certain() && partition.first_other_update_micros == UINT64_MAX) return UINT64_MAX;
-    return version_micros - kMaxBackdating.count();
   }
 
   [[nodiscard]] std::vector<CellRange> select_list_cells(const StoreName& store_name) const {
@@ -576,8 +579,11 @@ class WriteExecution final : public Execution {
     has_intents_ = needs_intents();
     if (!is_single_partition_) work_.charge_cost(static_cast<int64_t>(get_partitions().size()));
     clock::AssignedVersion admitted = assigned_;
-    if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
     if (evaluation_->mutations.is_ordered_by_explicit_timestamps()) admitted.max_visible_micros = 0;
+    // It is checked as a late write, at least against those with its timestamp.
+    if (may_replace_default_ttl())
+      admitted.max_visible_micros = std::max(admitted.max_visible_micros, assigned_.version.clock_micros + 1);
+    if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
     if (evaluation_->has_discarded_write) {
       context_.database.discard_write(assigned_, make_result_callback(std::nullopt));
       // A late write is refused, and must have no effect on its other tables.

@@ -1,6 +1,7 @@
 // The result of a statement must not depend on when its attempts run.
 #include <absl/strings/str_replace.h>
 
+#include "model/token.h"
 #include "simulation/cql/scripted_calls.h"
 #include "simulation/slow_faults.h"
 #include "support/open_bugs.h"
@@ -57,11 +58,11 @@ class DelayedStatementTest : public ScriptedCalls {
     return execute_request(make_request(text), node_index);
   }
 
-  Value read_column(const std::string& name) {
-    const Call& call = run_attempt(kEast, make_request("SELECT " + name + " FROM {table} WHERE {row}"));
+  Value read_column(const std::string& selector, int node_index = kEast) {
+    const Call& call = run_attempt(node_index, make_request("SELECT " + selector + " FROM {table} WHERE {row}"));
     const Response* result = call.find_result();
     EXPECT_NE(result, nullptr) << call.describe_call();
-    return result == nullptr || result->rows.empty() ? Value() : result->rows.front().at(name);
+    return result == nullptr || result->rows.empty() ? Value() : result->rows.front().begin()->second;
   }
 
   void run_until_time(Duration time) { simulator_.run_for(time - simulator_.get_time()); }
@@ -96,6 +97,36 @@ class DelayedStatementTest : public ScriptedCalls {
     wait_for_calls();
     EXPECT_EQ(batch.get_outcome(), Outcome::kSuccess);
     return call;
+  }
+
+  // Sends two timely attempts of a write at several times during an ALTER TABLE. One waits behind that on its
+  // connection. Returns how many values had no TTL when the other was acknowledged, and have one in the end.
+  int count_replaced_ttls(const std::string& clause) {
+    int replaced_count = 0;
+    for (Duration delay = 100ms; delay <= 300ms; delay += 20ms) {
+      execute_statement("ALTER TABLE {table} WITH default_time_to_live = 0");
+      simulator_.run_for(2s);
+      start_call(kEast, make_request("ALTER TABLE {table} WITH default_time_to_live = 100"));
+      simulator_.run_for(delay);
+      const Request write = make_request("UPDATE {table} " + clause + " SET a = 1 WHERE {row}");
+      // These raise the sequence number of the east's attempt.
+      for (int index = 0; index < 10; ++index) start_call(kEast, make_request("SELECT a FROM {table} WHERE {row}"));
+      start_call(kEast, write);
+      const bool is_acknowledged = run_attempt(kWest, write).get_outcome() == Outcome::kSuccess;
+      const bool was_permanent = is_acknowledged && read_column("TTL(a)", kWest).empty();
+      wait_for_calls();
+      replaced_count += static_cast<int>(was_permanent && !read_column("TTL(a)").empty());
+    }
+    return replaced_count;
+  }
+
+  // Drops what the node sends to its peers.
+  void drop_messages(int node_index, Duration duration) {
+    for (const auto& peer : cluster_.nodes) {
+      if (peer != cluster_.nodes[node_index])
+        cluster_.network.set_blocked(cluster_.nodes[node_index]->get_id(), peer->get_id(), true);
+    }
+    simulator_.schedule_event(duration, [this] { cluster_.network.unblock_all(); });
   }
 
   static bool is_refuted(const Call& call) {
@@ -208,6 +239,45 @@ TEST_P(BackdatedDeletionTest, LaterUpdateByIndexSucceeds) {
   EXPECT_THAT(read_column("l"), ElementsAre(3, 4, 9));
 }
 
+// With some of the delays, the deletion falls between the reads of the two attempts.
+TEST_P(BackdatedDeletionTest, ConcurrentTimelyAttemptsUpdateOneElement) {
+  for (Duration delay = 70ms; delay <= 120ms; delay += 1ms) {
+    execute_statement("DELETE FROM {table} WHERE {row}");
+    store_list_of_two_ages();
+    const Request update = make_request("UPDATE {table} SET l[2] = 9 WHERE {row}");
+    start_call(kWest, update);
+    start_call(kEurope, update);
+    simulator_.run_for(delay);
+    execute_statement(GetParam());
+    wait_for_calls();
+    EXPECT_LE(std::ranges::count(read_column("l"), 9), 1) << "delay_ms=" << delay / 1ms;
+  }
+}
+
+TEST_P(BackdatedDeletionTest, LaterLateUpdateByIndexSucceeds) {
+  store_list_of_two_ages();
+  execute_statement(GetParam());
+  const Request update = make_request("UPDATE {table} SET l[2] = 9 WHERE {row}");
+  simulator_.run_for(100ms);
+  execute_statement("UPDATE {table} SET a = 1 WHERE {row}");
+  execute_request(update);
+  EXPECT_THAT(read_column("l"), ElementsAre(3, 4, 9));
+}
+
+TEST_P(BackdatedDeletionTest, UpdateByIndexSucceedsBesideBackdatedWriteOfOtherPartition) {
+  store_list_of_two_ages();
+  execute_statement(GetParam());
+  int other_key = key_ + 1;
+  while (get_partition_shard(cql::encode_number(other_key)) != get_partition_shard(cql::encode_number(key_)))
+    ++other_key;
+  start_call(kEurope, make_request("UPDATE {table} SET l[2] = 9 WHERE {row}"));
+  simulator_.run_for(10ms);
+  execute_statement(
+      fmt::format("UPDATE {{table}} USING TIMESTAMP {{past}} SET a = 1 WHERE k = {} AND c = 0", other_key));
+  wait_for_calls();
+  EXPECT_THAT(read_column("l"), ElementsAre(3, 4, 9));
+}
+
 // F7
 TEST_F(DelayedStatementTest, RepeatedWriteDoesNotGetLaterDefaultTtl) {
   const Request write = make_request("UPDATE {table} SET a = 1 WHERE {row}");
@@ -246,6 +316,34 @@ TEST_F(DelayedStatementTest, WriteDuringAlterationKeepsItsFirstDefaultTtl) {
   for (const Request& write : writes) start_call(kEurope, write);
   simulator_.run_for(3s);
   EXPECT_EQ(count_rows(), permanent_count);
+}
+
+// K1642
+TEST_F(DelayedStatementTest, AttemptBehindAlterationKeepsFirstDefaultTtl) { EXPECT_EQ(count_replaced_ttls(""), 0); }
+
+TEST_F(DelayedStatementTest, AttemptWithExplicitTimestampKeepsFirstDefaultTtl) {
+  EXPECT_EQ(count_replaced_ttls("USING TIMESTAMP {past}"), 0);
+}
+
+TEST_F(DelayedStatementTest, AttemptOfIsolatedNodeKeepsAcknowledgedDefaultTtl) {
+  bool has_replaced_ttl = false;
+  for (Duration delay = 100ms; delay <= 200ms; delay += 20ms) {
+    execute_statement("ALTER TABLE {table} WITH default_time_to_live = 100");
+    simulator_.run_for(12s);
+    // These raise the sequence number of europe's attempt.
+    for (int index = 0; index < 30; ++index) start_call(kEurope, make_request("SELECT a FROM {table} WHERE {row}"));
+    wait_for_calls();
+    start_call(kEast, make_request("ALTER TABLE {table} WITH default_time_to_live = 0"));
+    simulator_.run_for(delay);
+    const Request write = make_request("UPDATE {table} SET a = 1 WHERE {row}");
+    drop_messages(kEurope, 2s);
+    start_call(kEurope, write);
+    const bool was_permanent =
+        run_attempt(kEast, write).get_outcome() == Outcome::kSuccess && read_column("TTL(a)").empty();
+    simulator_.run_for(8s);
+    has_replaced_ttl |= was_permanent && !read_column("TTL(a)").empty();
+  }
+  test::expect_open_bug("K1304", !has_replaced_ttl);
 }
 
 // F76
@@ -365,7 +463,62 @@ TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutLowerValue) {
 }
 
 TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutLowerDeletion) {
-  test::expect_open_bug("K1141", !is_refuted(run_overtaken_condition("a = 1, b = null", "a = 2 AND b = null")));
+  EXPECT_FALSE(is_refuted(run_overtaken_condition("a = 1, b = null", "a = 2 AND b = null")));
+}
+
+TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutLowerWriteOfIsolatedNode) {
+  execute_statement("INSERT INTO {table} (k, c, a, b) VALUES ({key}, 0, 0, 0)");
+  drop_messages(kEurope, 130ms);
+  const Call& lower = start_call(kEurope, make_request("UPDATE {table} SET a = 1, b = null WHERE {row}"));
+  simulator_.run_for(5ms);
+  execute_statement("UPDATE {table} SET a = 2 WHERE {row}");
+  start_call(kEast, make_request("DELETE FROM {table} WHERE k = {key} AND c = 1 IF EXISTS"));
+  simulator_.run_for(5ms);
+  const Call& call = start_call(kEast, make_request("UPDATE {table} SET l = [1] WHERE {row} IF a = 2 AND b = null"));
+  simulator_.run_for(60ms);
+  execute_statement("UPDATE {table} SET l = [2] WHERE {row}", kWest);
+  wait_for_calls();
+  EXPECT_EQ(lower.get_outcome(), Outcome::kSuccess) << lower.describe_call() << call.describe_call();
+  test::expect_open_bug("K1141", !is_refuted(call));
+}
+
+// K1640. The first conditional write waits for the batch, and then overwrites the plain write, which equals it. The
+// second waits in its paused proposer.
+TEST_F(DelayedStatementTest, ConditionalWriteDoesNotUndoLaterWriteThatBallotHides) {
+  const std::string update = "UPDATE {table} SET a = 2 WHERE {row}";
+  const std::string deletion = "DELETE FROM {table} WHERE {row}";
+  for (const auto& [hiding_text, plain_text] : std::vector<std::pair<std::string, std::string>>{
+           {update, update}, {deletion, deletion}, {deletion, "DELETE a FROM {table} WHERE {row}"}}) {
+    execute_statement("UPDATE {table} SET a = 0 WHERE {row}");
+    simulator_.run_for(10s);
+    start_call(kEurope, make_request("UPDATE {table} SET a = 1 WHERE {row} IF b = null"));
+    simulator_.run_for(5ms);
+    pause_node(kEurope, 1s);
+    start_call(kEast, make_logged_batch("UPDATE {table} SET l = [1] WHERE {row}"));
+    simulator_.run_for(1ms);
+    const Call& hiding = start_call(kEast, make_request(hiding_text + " IF b = null"));
+    simulator_.run_for(70ms);
+    execute_statement(plain_text, kWest);
+    wait_for_calls();
+    ASSERT_TRUE(hiding.get_outcome() == Outcome::kSuccess && !is_refuted(hiding)) << hiding.describe_call();
+    EXPECT_EQ(read_column("a"), plain_text == update ? Value{2} : Value()) << plain_text;
+  }
+}
+
+// K1641
+TEST_F(DelayedStatementTest, ReversedRetriesDoNotUndoWriteWithTheirTimestamp) {
+  const Request first = make_request("UPDATE {table} SET a = 1 WHERE {row}");
+  const Request second = make_request("UPDATE {table} SET a = 2 WHERE {row}");
+  const Request unrelated = make_request("UPDATE {table} SET b = 1 WHERE {row}");
+  simulator_.run_for(100ms);
+  start_call(kEast, first);
+  execute_request(second);
+  // These raise the rank and the sequence number of the west's next attempts.
+  for (int index = 0; index < 100; ++index) start_call(kWest, unrelated);
+  wait_for_calls();
+  execute_request(second, kWest);
+  EXPECT_EQ(run_attempt(kWest, first).get_outcome(), Outcome::kRefused);
+  EXPECT_THAT(read_column("a"), ElementsAre(2));
 }
 
 // K1142

@@ -31,6 +31,7 @@ enum class Feature : uint8_t {
   kEqualTimestamps,  // Only on request. The pipelined writes of a client have one timestamp, and its reads another.
   kMixedTimestamps,  // Only on request. A client omits the timestamps of some calls.
   kMergedSegments,   // Only on request. The arrival of a request with another behind it is an interval.
+  kEqualDeletions,   // Only on request. Half of the scalar writes delete, and the conditions hold.
   kCounters,         // In the second keyspace.
   kExplicitTimestamps,
   kFaults,
@@ -63,6 +64,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"equal_timestamps", Feature::kEqualTimestamps},
                                                             {"mixed_timestamps", Feature::kMixedTimestamps},
                                                             {"merged_segments", Feature::kMergedSegments},
+                                                            {"equal_deletions", Feature::kEqualDeletions},
                                                             {"counters", Feature::kCounters},
                                                             {"explicit_timestamps", Feature::kExplicitTimestamps},
                                                             {"faults", Feature::kFaults},

@@ -25,6 +25,16 @@ void add_view(std::vector<View>& views, View view) {
   equal_view->seen_writes &= view.seen_writes;
 }
 
+// Returns the fields that the resolved `edits` leave empty.
+FieldSet find_deleted_fields(const Edits& edits) {
+  FieldSet fields = 0;
+  for (const Edit& edit : edits) {
+    const bool is_deletion = edit.kind != Edit::Kind::kSetPosition && edit.value == kNull;
+    fields = is_deletion ? fields | edit.get_written_fields() : fields & ~edit.get_written_fields();
+  }
+  return fields;
+}
+
 // A depth-first search that appends one write at a time, and checks each read once all writes that it can have seen are
 // in the order.
 class OrderSearch {
@@ -130,12 +140,18 @@ class OrderSearch {
   // `resolved` is empty, or holds the resolved edits of `write`.
   [[nodiscard]] bool undoes_later_write(const Operation& write, const Edits& resolved) const {
     FieldSet remaining_fields = write.get_written_fields();
+    FieldSet deleted_fields = 0;  // By conditional writes alone, which do not replace an equal deletion.
     for (auto earlier = order_.rbegin(); earlier != order_.rend(); ++earlier) {
       const Operation& other = *writes_[earlier->index];
-      if ((other.get_written_fields() & remaining_fields) != 0 && Promises::must_not_undo(write, other) &&
-          !spares_prepended_elements(write, resolved, other, earlier->edits)) {
+      const FieldSet other_deletions = find_deleted_fields(earlier->edits);
+      if (((other.get_written_fields() & remaining_fields) | (other_deletions & deleted_fields)) != 0 &&
+          Promises::must_not_undo(write, other) && !spares_prepended_elements(write, resolved, other, earlier->edits)) {
         return true;
       }
+      const FieldSet repeated_fields =
+          other.kind == Operation::Kind::kConditionalWrite ? other_deletions & (remaining_fields | deleted_fields) : 0;
+      for (const Edit& edit : earlier->edits) deleted_fields &= ~edit.get_written_fields();
+      deleted_fields |= repeated_fields;
       for (const Edit& edit : earlier->edits) {
         if (edit.kind == Edit::Kind::kIncrement) continue;
         if (edit.kind != Edit::Kind::kSetPosition || edit.value == kNull)

@@ -29,7 +29,8 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
   Features features = selection.required;
   for (const auto& [name, feature] : kFeaturesByName) {
     if (feature == Feature::kEqualTimestamps || feature == Feature::kMixedTimestamps ||
-        feature == Feature::kMergedSegments || feature == Feature::kTenantRemoval)
+        feature == Feature::kMergedSegments || feature == Feature::kEqualDeletions ||
+        feature == Feature::kTenantRemoval)
       continue;
     const bool is_rare =
         feature == Feature::kFormat5 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;

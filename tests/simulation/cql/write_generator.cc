@@ -100,7 +100,9 @@ WriteGenerator::Write WriteGenerator::draw_insert(const Partition& partition, in
 }
 
 WriteGenerator::Write WriteGenerator::draw_scalar_write(const Partition& partition, int row) {
-  const size_t first_choice = row == kStaticRow ? 3 : 0;
+  if (features_.contains(Feature::kEqualDeletions) && row != kStaticRow && simulator_.draw_chance(0.5))
+    return {make_deletion(partition, row, ""), {{kDeleteRow, row}}};
+  const size_t first_choice = row == kStaticRow || features_.contains(Feature::kEqualDeletions) ? 3 : 0;
   const size_t choice = first_choice + simulator_.draw_index(8 - first_choice);
   if (choice < 2) return draw_insert(partition, row);
   if (choice == 2) return {make_deletion(partition, row, ""), {{kDeleteRow, row}}};
@@ -155,6 +157,8 @@ WriteGenerator::Write WriteGenerator::draw_range_deletion(const Partition& parti
 
 WriteGenerator::Condition WriteGenerator::draw_condition(const Partition& partition, int row, bool is_insert) {
   if (is_insert) return {{" IF NOT EXISTS"}, select_row(row), [](const RowState& state) { return !state.exists(); }};
+  if (features_.contains(Feature::kEqualDeletions))
+    return {{" IF b != 0"}, select_field(row, Field::kB), [](const RowState& /*state*/) { return true; }};
   if (row != kStaticRow && simulator_.draw_chance(0.2)) return {{" IF EXISTS"}, select_row(row), &RowState::exists};
   const RowState guess = guess_row(partition, row);
   if (const Value elements = guess.get_list(); !elements.empty() && simulator_.draw_chance(list_probability_)) {

@@ -191,5 +191,38 @@ TEST(WriteConflictTest, OrdersListAdditionsWithExplicitTimestampsByTheirRequests
   }
 }
 
+// K1640
+TEST(WriteConflictTest, ReportsPlainWritesThatConditionalWriteOverwrites) {
+  const auto overwrites = [](const Change& change, const Change& stored, uint64_t writer_id = 2) {
+    ConflictDetector detector(make_mutation(change, kLateVersion));
+    add_stored_write(detector, stored, {kArrivalMicros, 0, writer_id});
+    return detector.get_later_writes().max_overwritten_micros == kArrivalMicros;
+  };
+  const auto change_row = [](const Change& change) -> Change {
+    return [=](MutationBuilder& builder) {
+      builder.begin_row("b");
+      change(builder);
+    };
+  };
+  const auto delete_element = [&](const std::string& key) {
+    return change_row([=](MutationBuilder& builder) { builder.delete_element(1, key); });
+  };
+  const Change set_cell = set_cells("b", {1}, "value");
+  const Change clear_collection = change_row([](MutationBuilder& builder) { builder.overwrite_collection(1); });
+  // Each covers the previous ones.
+  const std::vector<Change> deletions{delete_element("x"), clear_collection, change_row(&MutationBuilder::delete_row),
+                                      delete_range({"a", "c"}), &MutationBuilder::delete_partition};
+  for (size_t index = 0; index < deletions.size(); ++index) {
+    for (size_t stored_index = 0; stored_index <= index; ++stored_index)
+      EXPECT_TRUE(overwrites(deletions[index], deletions[stored_index])) << index << " over " << stored_index;
+    EXPECT_FALSE(overwrites(deletions[index], deletions[index], make_ballot_writer_id(2))) << index;
+  }
+  EXPECT_TRUE(overwrites(set_cell, set_cell));
+  EXPECT_FALSE(overwrites(set_cell, set_cells("b", {2}, "value")));
+  EXPECT_FALSE(overwrites(delete_element("x"), delete_element("y")));
+  EXPECT_FALSE(overwrites(delete_element("x"), clear_collection));
+  EXPECT_FALSE(overwrites(delete_range({"a", "c"}), delete_range({"c", "d"})));
+}
+
 }  // namespace
 }  // namespace tidemark
