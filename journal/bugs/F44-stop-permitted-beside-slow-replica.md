@@ -16,9 +16,10 @@ The only measure of a replica's speed was its lag, with limits far above the wri
 
 A pair of replicas counts as redundancy, and as the survivors of a stop, only if its round trip and two syncs take under half of the request timeout. `upgrade roll` uses the same check.
 
-An idle node has no syncs to report, so each report also starts a synced write to an unlinked file, whose result the second check of `--can-stop` sees.
+An idle node has no syncs to report, so a report also times a synced write to an unlinked file. The first version returned only the previous result, so a tester's polls 12 s apart
+stayed `healthy`. Without a result of the last 5 s, a report now waits up to 1 s for its own.
 One such sample counts only from 900 ms. Appending to the log instead would have let a status request change the disk marks.
 
 ## Cost
 
-At most one synced block every 2 s while a node is polled. A node of release 0.6 reports no sync time, and counts as fast.
+At most one synced block every 2 s while a node's status is polled, and up to 1 s per report of a slow node. A node of release 0.6 reports no sync time, and counts as fast.

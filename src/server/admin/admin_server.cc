@@ -93,7 +93,7 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/record", {"GET", Queue::kNodeState, send_record}},
       {"/v1/identity", make_get_endpoint(Queue::kNodeState, collect_identity)},
       {"/v1/init", {"POST", Queue::kNodeState, refuse_init}},
-      {"/v1/node", make_get_endpoint(Queue::kNodeState, collect_node_report)},
+      {"/v1/node", make_get_endpoint(Queue::kNodeState, collect_probed_report)},
       {"/v1/node/history", {"GET", Queue::kNodeState, send_traffic_history}},
       {"/v1/node/activity", make_get_endpoint(Queue::kNodeState, collect_activity)},
       {"/v1/node/stores", make_get_endpoint(Queue::kNodeDisk, verify_local_stores)},

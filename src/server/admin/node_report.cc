@@ -125,6 +125,13 @@ NodeReport collect_node_report(const NodeHandles& node) {
   return report;
 }
 
+NodeReport collect_probed_report(const NodeHandles& node) {
+  const uint32_t sync_millis = node.monitor->measure_sync_millis();
+  NodeReport report = collect_node_report(node);
+  report.set_probe_sync_millis(sync_millis);
+  return report;
+}
+
 HttpCredentials get_credentials(const Config& config) {
   const auto [tokens, ca_file] =
       config.reloaded_credentials->get_value().value_or(ReloadedCredentials{config.admin_tokens, config.tls.ca_file});

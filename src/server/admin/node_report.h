@@ -16,6 +16,8 @@ cluster::ClusterRecord copy_record(const NodeHandles& node);
 absl::StatusOr<cluster::ClusterRecord> change_record(const NodeHandles& node, const cluster::RecordEditor& editor);
 
 NodeReport collect_node_report(const NodeHandles& node);
+// As collect_node_report, with probe_sync_millis. Takes up to a second longer on a slow disk.
+NodeReport collect_probed_report(const NodeHandles& node);
 
 // What a node presents to the other members' admin endpoints before it runs. Afterwards it uses call_members.
 HttpCredentials get_credentials(const Config& config);

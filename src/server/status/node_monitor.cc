@@ -209,7 +209,6 @@ NodeMonitor::NodeMonitor(const NodeHandles& node)
 
 void NodeMonitor::describe_node(const cluster::ClusterRecord& record, NodeReport& report) const {
   *report.mutable_traffic() = timeline_->get_latest_window(std::chrono::steady_clock::now());
-  report.set_probe_sync_millis(count_units<std::chrono::milliseconds>(sync_probe_->sample_latency()));
   const cluster::Member* member = cluster::find_member(record, NodeId{report.node_id()});
   if (member == nullptr) return;
   std::map<NodeId, LinkReport> links;
@@ -217,6 +216,10 @@ void NodeMonitor::describe_node(const cluster::ClusterRecord& record, NodeReport
     sampler->get_loop().run_task_and_wait([&] { sampler->describe_replicas(record, member->region(), report, links); });
   }
   for (auto& [node_id, link] : links) *report.add_links() = std::move(link);
+}
+
+uint32_t NodeMonitor::measure_sync_millis() const {
+  return count_units<std::chrono::milliseconds>(sync_probe_->measure_latency());
 }
 
 TrafficHistory NodeMonitor::get_traffic_history() const {

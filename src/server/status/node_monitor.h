@@ -18,8 +18,11 @@ class NodeMonitor {
   // What `node` refers to must outlive the loops' last tasks. The monitor need not.
   explicit NodeMonitor(const NodeHandles& node);
 
-  // Adds the replicas, links, traffic and disk latency. `report` has its node_id.
+  // Adds the replicas, links and traffic. `report` has its node_id.
   void describe_node(const cluster::ClusterRecord& record, NodeReport& report) const;
+
+  // See SyncProbe::measure_latency.
+  [[nodiscard]] uint32_t measure_sync_millis() const;
 
   [[nodiscard]] TrafficHistory get_traffic_history() const;
 

@@ -11,12 +11,14 @@ namespace {
 constexpr Duration kMinProbeInterval = std::chrono::seconds(2);
 // Exceeds the delay between the two checks of `status --can-stop`.
 constexpr Duration kMaxResultAge = std::chrono::seconds(5);
+// Exceeds the latency from which a disk is too slow for a commit, and is below the timeout of a status request.
+constexpr Duration kMaxWaitDuration = std::chrono::seconds(1);
 
 }  // namespace
 
-Duration SyncProbe::sample_latency() {
-  const MonotonicTime now = std::chrono::steady_clock::now();
-  const MutexLock lock(mutex_);
+Duration SyncProbe::measure_latency() {
+  MonotonicTime now = std::chrono::steady_clock::now();
+  MutexLock lock(mutex_);
   if (!start_time_ && now - end_time_ >= kMinProbeInterval) {
     start_time_ = now;
     worker_.post_task([this] {
@@ -24,7 +26,12 @@ Duration SyncProbe::sample_latency() {
       const MutexLock result_lock(mutex_);
       end_time_ = std::chrono::steady_clock::now();
       latency_ = end_time_ - *std::exchange(start_time_, std::nullopt);
+      write_ended_.notify_all();
     });
+  }
+  while (start_time_ && now - end_time_ >= kMaxResultAge && now < *start_time_ + kMaxWaitDuration) {
+    write_ended_.wait_until(lock, *start_time_ + kMaxWaitDuration);
+    now = std::chrono::steady_clock::now();
   }
   return std::max(now - start_time_.value_or(now), now - end_time_ < kMaxResultAge ? latency_ : Duration{});
 }

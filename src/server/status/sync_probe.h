@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,8 +19,8 @@ class SyncProbe {
       : file_system_(file_system), path_(directory + "/sync-probe") {}
 
   // Returns how long the running write or a recent one has taken, whichever is longer. Starts a write unless one is
-  // running or has just ended. Does not block.
-  Duration sample_latency();
+  // running or has just ended. Without a recent one, blocks until the running write ends or has taken a second.
+  Duration measure_latency();
 
  private:
   absl::Status write_block();
@@ -28,6 +29,7 @@ class SyncProbe {
   const std::string path_;
   std::unique_ptr<storage::File> file_;  // Used by the worker only.
   Mutex mutex_;
+  std::condition_variable write_ended_;
   std::optional<MonotonicTime> start_time_ ABSL_GUARDED_BY(mutex_);  // Of the running write.
   MonotonicTime end_time_ ABSL_GUARDED_BY(mutex_);                   // Of the last write, as is latency_.
   Duration latency_ ABSL_GUARDED_BY(mutex_){};

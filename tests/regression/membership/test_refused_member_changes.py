@@ -1,12 +1,16 @@
 """Commands refuse a step that would fail, or harm a serving cluster (REGION.1, OPS.4, OPS.9)."""
 
 import json
+import time
 
 from support.cluster import LocalCluster, run_tidemark
 from support.faulty_disk import FaultyDisk
 from support.item_table import make_insert, run_statement, start_item_cluster
 from support.promises import check_promise
 from support.waiting import wait_until
+
+# Exceeds the time for which a node reports its last sync.
+IDLE_SECONDS = 6
 
 
 def read_error(cluster: LocalCluster, *arguments: object) -> str:
@@ -45,7 +49,9 @@ def test_stop_is_refused_beside_idle_node_with_slow_disk(new_cluster: LocalClust
     disk.restart_node()
     wait_until(lambda: not read_error(cluster, "status", "--can-stop", 2), "node 2 can stop")
 
+    time.sleep(IDLE_SECONDS)
     disk.delay_syncs(1000)
+    check_promise(cluster.read_cluster_status()["health"], "degraded", "the health in the first report")
     wait_until(lambda: "too slow" in read_error(cluster, "status", "--can-stop", 2), "the stop is refused", 20)
     disk.delay_syncs(0)
     wait_until(lambda: not read_error(cluster, "status", "--can-stop", 2), "node 2 can stop again")
