@@ -637,6 +637,13 @@ PLANTED_BUGS = [
         "",
     ),
     PlantedBug(
+        "releasing the entries beyond a gap without their copies",
+        "src/replication/replica/entry_copier.cc",
+        "    append_copy(RecordType::kEntry, *replica, entry);\n    has_copied = true;\n",
+        "",
+        ScriptedTests("*PinnedLogTest*"),
+    ),
+    PlantedBug(
         "early tombstone purge",
         "src/replication/replica/checkpointer.cc",
         "std::max(replica->get_purge_horizon(), delay_micros) - delay_micros",
