@@ -15,6 +15,7 @@ suspend-write: in Node.js, starts a write of a new text, and suspends it after i
 resume-write: resumes that write. Prints "ok".
 prepare-again: replaces the Java client's prepared statement. Prints "ok".
 prepare-and-discard: in Java, prepares the text and drops the result. Prints "ok".
+change-schema: in Java, a schema statement without a marker. Prints "ok".
 collect-garbage: in Java, runs the garbage collector. Prints "ok".
 """
 

@@ -58,6 +58,10 @@ public final class RecommendedClient {
       Settings.prepareStatement(session, text);
       return "ok";
     }
+    if (command.equals("change-schema")) {
+      Settings.executeSchemaChange(session, text);
+      return "ok";
+    }
     if (command.equals("collect-garbage")) {
       System.gc();
       return "ok";

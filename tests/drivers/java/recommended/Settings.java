@@ -33,6 +33,11 @@ final class Settings {
     return session.execute(statement.setIdempotent(true));
   }
 
+  /** The driver waits 1 s before it reloads the schema, and counts that in the default timeout of 2 s. */
+  static ResultSet executeSchemaChange(StampingSession session, String text) {
+    return session.execute(SimpleStatement.newInstance(text).setTimeout(Duration.ofSeconds(20)));
+  }
+
   /** Retries on the next node with twice the timeout. Bypasses the driver's cache, so keep the result. */
   static PreparedStatement prepareStatement(CqlSession session, String text) {
     DriverExecutionProfile profile = session.getContext().getConfig().getDefaultProfile();

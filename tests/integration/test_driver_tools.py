@@ -1,0 +1,59 @@
+"""The manual's forms of a CSV export and of a Java migration succeed beside a stopped node: F70 and K953."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.cluster import ROOT_DIRECTORY, LocalCluster
+from support.item_table import run_statement, start_item_cluster
+from support.recommended_clients import RECOMMENDED_COMMANDS, start_clients
+from support.shard_requests import SHARD_KEYS, write_all_shards
+from support.waiting import wait_until
+
+
+def test_export_is_complete_after_a_restart(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    start_item_cluster(new_cluster, node_count=6)
+    write_all_shards(new_cluster, 0, "value")
+    (command,) = re.findall(r"^until cqlsh .*", (ROOT_DIRECTORY / "docs/backup.md").read_text(), re.MULTILINE)
+    environment = {
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "HOME": str(tmp_path),
+        "HOST": new_cluster.nodes[0].cql_host,
+        "PORT": str(new_cluster.cql_port),
+    }
+    new_cluster.drain_nodes(3)
+    log_path = tmp_path / "cqlsh.log"
+    with (
+        log_path.open("w") as log,
+        subprocess.Popen(
+            ["sh", "-c", command], stdout=log, stderr=log, cwd=tmp_path, env=environment, start_new_session=True
+        ) as export,
+    ):
+        try:
+            wait_until(lambda: "permanently given up" in log_path.read_text(), "an attempt has omitted a range")
+            new_cluster.restart_nodes(3)
+            assert export.wait(timeout=180) == 0
+        finally:
+            if export.poll() is None:
+                os.killpg(export.pid, signal.SIGKILL)
+    assert sorted((tmp_path / "items.csv").read_text().split()) == sorted(f"{key},value" for key in SHARD_KEYS)
+
+
+def test_java_schema_change_outlasts_the_default_timeout(
+    new_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The statement waits 1.25 s for the stopped replica's lease, and the driver 1 s for further changes."""
+    start_item_cluster(new_cluster)
+    run_statement(new_cluster, 0, "CREATE TYPE IF NOT EXISTS app.address (street text)")
+    default_command = [argument for argument in RECOMMENDED_COMMANDS["java"] if "basic.request.timeout" not in argument]
+    control_timeout = "-Ddatastax-java-driver.advanced.control-connection.timeout=30s"
+    monkeypatch.setitem(RECOMMENDED_COMMANDS, "java", [default_command[0], control_timeout, *default_command[1:]])
+    with start_clients(new_cluster, ["java"]) as clients:
+        assert clients["java"].execute_command("collect-garbage", 0, "-") == "ok"
+        new_cluster.kill_nodes(2)
+        assert clients["java"].execute_command("change-schema", 0, "ALTER TYPE app.address ADD city text") == "ok"
