@@ -17,7 +17,7 @@ class RoleDescriptor;
 
 // On what a statement that changes a role rests.
 struct Authorization {
-  bool is_delegated = false;  // The client's role is no superuser.
+  bool is_delegated = false;  // The client's role is no superuser, or is the changed role.
   // Optional. Runs in each edit of the changed role, which may be missing, and yields that edit's error.
   std::function<absl::Status(const RoleDescriptor&)> check_role;
 };

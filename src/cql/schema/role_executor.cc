@@ -110,6 +110,11 @@ struct RoleChange {
   std::function<void(catalog::ChangeCallback)> apply_change;
 };
 
+// A superuser has no precedence in statements on itself, or it could prevent its own demotion.
+bool is_delegated(const SchemaOperation& operation, const RoleChange& change) {
+  return !operation.role->descriptor.is_superuser() || change.role_name == operation.role->descriptor.name();
+}
+
 Coroutine<absl::StatusOr<bool>> apply_change(const RoleChange& change) {
   co_return co_await await_change([&](auto on_done) { change.apply_change(std::move(on_done)); });
 }
@@ -133,7 +138,7 @@ Coroutine<absl::Status> confirm_authority(SchemaOperation& operation, const Role
   const auto check_role = [compute_digest, digest = compute_digest(role)](const RoleDescriptor& current) {
     return compute_digest(current) == digest ? absl::OkStatus() : absl::AbortedError("the role has been restricted");
   };
-  operation.catalog_statement->set_authorization({!operation.role->descriptor.is_superuser(), check_role});
+  operation.catalog_statement->set_authorization({is_delegated(operation, change), check_role});
   co_return absl::OkStatus();
 }
 
@@ -206,7 +211,7 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const Chang
                                                                          operation->catalog_statement);
                               }};
   // A superuser's revocation gives nobody any access, and the grantee's own revocations must not restart it.
-  const bool needs_confirmation = !is_superuser || statement.is_grant;
+  const bool needs_confirmation = is_delegated(*operation, change) || statement.is_grant;
   Coroutine<absl::StatusOr<bool>> execution =
       needs_confirmation ? run_confirmed_change(*operation, change) : apply_change(change);
   const absl::StatusOr<bool> is_changed = co_await std::move(execution);
