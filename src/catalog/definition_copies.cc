@@ -61,7 +61,9 @@ bool prepend_fields(UserType& copied_type, int field_index, const KeyspaceDescri
 bool extend_type(const UserType& copied_type, KeyspaceDescriptor& keyspace) {
   auto& types = *keyspace.mutable_user_types();
   const auto found = std::ranges::find(types, copied_type.name(), &UserType::name);
-  UserType& type = found == types.end() ? *types.Add() : *found;
+  const bool is_missing = found == types.end();
+  UserType& type = is_missing ? *types.Add() : *found;
+  if (is_missing) type.set_type_id(copied_type.type_id());
   if (have_conflicting_fields(type, copied_type)) return false;
   type.set_name(copied_type.name());
   for (int index = type.fields_size(); index < copied_type.fields_size(); ++index)

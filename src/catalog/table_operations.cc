@@ -157,6 +157,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   }
   TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_table(table)));
   table.set_has_unpublished_indexes(!table.indexes().empty());
+  table.set_uses_type_ids(context.environment.format_gate.is_active(format::kFormat6));
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
   table.set_keyspace_revision(parent.revision());

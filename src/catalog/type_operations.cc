@@ -88,7 +88,7 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
     for (const TypeField& field : type.fields()) {
       TIDEMARK_RETURN_IF_ERROR(check_types_usable(keyspace, field.user_type_names()));
     }
-    *keyspace.add_user_types() = type;
+    (*keyspace.add_user_types() = type).set_type_id(generate_object_id(context));
     TIDEMARK_RETURN_IF_ERROR(validate_new_uses(context.environment, keyspace, {.type_names = {type.name()}}));
     return make_type_edit(EventMessage::CHANGE_CREATED, keyspace, type.name());
   };

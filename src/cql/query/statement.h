@@ -27,6 +27,7 @@ struct TableAccess {
   // changes, because a re-created keyspace may belong to another tenant.
   uint64_t keyspace_id = 0;
   uint64_t table_id = 0;
+  bool uses_type_ids = false;
 };
 
 // Describes a bind marker or a result column.

@@ -190,6 +190,7 @@ absl::Status StatementPlanner::install_plan(Statement& statement, std::shared_pt
   for (size_t index = 0; index < plan->tables.size(); ++index) {
     statement.accesses_[index].keyspace_id = plan->tables[index].schema->keyspace_id;
     statement.accesses_[index].table_id = plan->tables[index].schema->store_name.table_id;
+    statement.accesses_[index].uses_type_ids = plan->tables[index].schema->uses_type_ids;
   }
   statement.plan_ = std::move(plan);
   return absl::OkStatus();

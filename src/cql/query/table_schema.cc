@@ -88,6 +88,7 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
       .default_ttl_change_micros = table.default_ttl_change_micros(),
       .generation_start_micros = catalog::find_generation_start(table).value_or(0),
       .is_truncated = table.generation_start().is_truncation(),
+      .uses_type_ids = table.uses_type_ids(),
       .is_in_backfill_mode = table.options().keeps_tombstones(),
       .has_wrong_counter_store = catalog::has_wrong_counter_store(table),
       .conversion_rules = table.has_cassandra_conversions() ? ConversionRules::kFormat5

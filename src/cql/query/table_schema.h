@@ -62,6 +62,7 @@ struct TableSchema {
   ClockMicros generation_start_micros = 0;    // Of the creation or the last truncation; zero if it was not recorded.
   bool is_truncated = false;                  // A truncation began the generation.
   bool is_virtual = false;
+  bool uses_type_ids = false;        // See catalog::TableDescriptor.
   bool is_in_backfill_mode = false;  // It takes explicit timestamps of any age.
   // It has counter columns but no counter store, because a node of release 0.5 has restored it.
   bool has_wrong_counter_store = false;

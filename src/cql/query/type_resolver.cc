@@ -66,8 +66,8 @@ absl::StatusOr<TypePtr> TypeResolver::resolve_user_type(const std::string& name,
     TIDEMARK_ASSIGN_OR_RETURN(field_types.emplace_back(),
                               resolve_text(field.cql_type(), /*is_frozen=*/true, level_count - 1));
   }
-  return type =
-             intern_user_type(make_user_type(keyspace_.name(), name, std::move(field_names), std::move(field_types)));
+  return type = intern_user_type(make_user_type(keyspace_.name(), name, std::move(field_names), std::move(field_types),
+                                                definition->second->type_id()));
 }
 
 size_t TypeResolver::count_nodes(const TypePtr& type) {

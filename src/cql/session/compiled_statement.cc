@@ -59,14 +59,24 @@ uint64_t compute_digest_prefix(std::string_view input) {
   return ByteReader({reinterpret_cast<const char*>(digest.data()), digest.size()}).read_fixed<uint64_t>();
 }
 
+// A type cannot be dropped while another one contains it, so the outermost user types suffice.
+void append_type_ids(std::string& output, const Type& type) {
+  if (type.kind == TypeKind::kUserType) return append_fixed(output, type.type_id);
+  for (const TypePtr& parameter : type.parameters) append_type_ids(output, *parameter);
+}
+
 void append_signature(std::string& output, const Statement& dml, bool is_result_metadata_fixed) {
   append_columns(output, dml.get_bind_columns(), /*has_fields=*/false);
   if (is_result_metadata_fixed || !dml.is_wildcard_select()) {
     append_columns(output, dml.get_result_columns(), is_result_metadata_fixed);
   }
-  // A user type only grows while a table uses it, so its name and the table's id determine its first fields.
+  // A user type only grows, so its id determines its first fields. So do its name and the id of a table that uses it.
   if (contains_user_type(dml.get_bind_columns())) {
-    for (const TableAccess& access : dml.get_accesses()) append_fixed(output, access.table_id);
+    for (const TableAccess& access : dml.get_accesses())
+      append_fixed(output, access.uses_type_ids ? access.keyspace_id : access.table_id);
+    if (std::ranges::any_of(dml.get_accesses(), &TableAccess::uses_type_ids)) {
+      for (const ColumnSpecification& column : dml.get_bind_columns()) append_type_ids(output, *column.type);
+    }
     const std::vector<ColumnSpecification> hinted_columns = dml.find_hinted_bind_columns();
     if (!hinted_columns.empty()) append_columns(output, hinted_columns, /*has_fields=*/true);
   }

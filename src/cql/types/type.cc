@@ -136,9 +136,9 @@ TypePtr make_composite_type(TypeKind kind, std::vector<TypePtr> parameters, bool
 }
 
 TypePtr make_user_type(std::string keyspace, std::string name, std::vector<std::string> field_names,
-                       std::vector<TypePtr> field_types) {
+                       std::vector<TypePtr> field_types, uint64_t type_id) {
   return std::make_shared<const Type>(Type{TypeKind::kUserType, true, std::move(field_types), std::move(keyspace),
-                                           std::move(name), std::move(field_names)});
+                                           std::move(name), std::move(field_names), /*is_counter=*/false, type_id});
 }
 
 absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver resolve_user_type, bool is_frozen,

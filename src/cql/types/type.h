@@ -52,6 +52,7 @@ struct Type {
   std::string name;
   std::vector<std::string> field_names;
   bool is_counter = false;  // Its kind is kBigint, whose values and functions it shares.
+  uint64_t type_id = 0;     // See catalog::UserType.
 
   [[nodiscard]] bool is_collection() const {
     return kind == TypeKind::kList || kind == TypeKind::kSet || kind == TypeKind::kMap;
@@ -71,7 +72,7 @@ const TypePtr& get_counter_type();
 // `kind` is kList, kSet, kMap or kTuple.
 TypePtr make_composite_type(TypeKind kind, std::vector<TypePtr> parameters, bool is_frozen = true);
 TypePtr make_user_type(std::string keyspace, std::string name, std::vector<std::string> field_names,
-                       std::vector<TypePtr> field_types);
+                       std::vector<TypePtr> field_types, uint64_t type_id);
 
 // Returns the frozen user type `name`, or an error that says that it does not exist.
 using UserTypeResolver = absl::FunctionRef<absl::StatusOr<TypePtr>(const QualifiedName& name)>;

@@ -12,7 +12,7 @@ namespace tidemark::cql {
 namespace {
 
 auto get_own_members(const Type& type) {
-  return std::tie(type.kind, type.is_frozen, type.keyspace, type.name, type.field_names);
+  return std::tie(type.kind, type.is_frozen, type.keyspace, type.name, type.field_names, type.type_id);
 }
 
 bool is_identical(const TypePtr& left, const TypePtr& right) {

@@ -151,6 +151,28 @@ TEST_F(SessionTest, UnpreparedStatementIsChargedToItsOwnKeyspaceOnASharedConnect
   await_frames(get_session());
 }
 
+// F69.
+TEST(PreparedIdTest, SurvivesTheRecreationOfItsTableButNotOfItsType) {
+  SessionHarness harness({}, format::kFormat6);
+  const std::unique_ptr<Session> session = harness.open_session();
+  const auto run_and_prepare = [&](std::initializer_list<const char*> statements) {
+    for (const char* text : statements)
+      EXPECT_EQ(harness.run_request(*session, Opcode::kQuery, encode_query_body(text)).opcode, Opcode::kResult) << text;
+    std::string text;
+    append_value(text, {"INSERT INTO heavy.homes (id, homes) VALUES (?, ?)"});
+    const TestFrame response = harness.run_request(*session, Opcode::kPrepare, text);
+    EXPECT_EQ(response.opcode, Opcode::kResult);
+    return response.body.substr(sizeof(int32_t), 18);
+  };
+  const char* create_table = "CREATE TABLE heavy.homes (id int PRIMARY KEY, homes list<frozen<address>>)";
+  const std::string id = run_and_prepare({"CREATE TYPE heavy.address (number int)", create_table});
+  EXPECT_EQ(run_and_prepare({"DROP TABLE heavy.homes", create_table}), id);
+  EXPECT_EQ(run_and_prepare({"ALTER TYPE heavy.address ADD city text"}), id);
+  EXPECT_NE(run_and_prepare({"DROP TABLE heavy.homes", "DROP TYPE heavy.address",
+                             "CREATE TYPE heavy.address (number float)", create_table}),
+            id);
+}
+
 TEST(TableNameTest, ReturnsNoNameThatTheScanLimitHasTruncated) {
   for (size_t space_count = 4060; space_count < 4100; ++space_count) {
     const std::string text = "UPDATE" + std::string(space_count, ' ') + R"(store."a""b" SET x = 1 WHERE id = 1)";
