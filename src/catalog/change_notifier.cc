@@ -66,7 +66,10 @@ void ChangeNotifier::renew_watch(const std::string& keyspace_name) {
             [this, keyspace_name, replay_time, now, is_first, has_gap](const absl::Status& status) {
               if (status.ok()) {
                 *replay_time = std::max(*replay_time, now - kMaxRenewalDuration);
-                if (has_gap) deliver_event(keyspace_name, {.is_gap = true});
+                const auto watch = watches_.find(keyspace_name);
+                const bool has_lost_events =
+                    watch != watches_.end() && std::exchange(watch->second.has_lost_events, false);
+                if (has_gap || has_lost_events) deliver_event(keyspace_name, {.is_gap = true});
               } else if (is_first) {
                 // Without a quorum, the listener reads a schema that lacks changes of any age.
                 *replay_time = now - kEventRetention;
@@ -87,11 +90,21 @@ void ChangeNotifier::send_subscription(ShardId shard_id, const Subscription& sub
         if (SubscriptionReply reply; result.ok() && reply.ParseFromString(result->payload)) {
           for (const Notification& notification : reply.recent_events()) handle_event(notification);
           if (reply.is_truncated()) deliver_event(subscription.partition(), {.is_gap = true});
+          check_service_time(subscription, reply);
         }
         if (result.ok() && --missing_reply_count == 0) return on_done(absl::OkStatus());
         if (attempt_count + 1 == kReplicaCount) return on_done(absl::UnavailableError("too few replicas answered"));
         send_subscription(shard_id, subscription, attempt_count + 1, missing_reply_count, std::move(on_done));
       });
+}
+
+// For max_staleness, a coordinator repeats an event for the replicas that lack it. After that, only their memory has
+// it.
+void ChangeNotifier::check_service_time(const Subscription& subscription, const SubscriptionReply& reply) {
+  const Duration replay = std::chrono::milliseconds(subscription.replay_millis());
+  const auto watch = watches_.find(subscription.partition());
+  if (watch == watches_.end() || !reply.has_service_millis() || replay <= environment_.options.max_staleness) return;
+  watch->second.has_lost_events |= std::chrono::milliseconds(reply.service_millis()) + kMaxRenewalDuration < replay;
 }
 
 void ChangeNotifier::handle_message(std::string_view message) {

@@ -38,12 +38,14 @@ class ChangeNotifier {
     std::vector<std::weak_ptr<Listener>> listeners;
     // Every event before this time has been delivered, is covered by a gap, or precedes the watch.
     std::shared_ptr<MonotonicTime> replay_time = std::make_shared<MonotonicTime>(MonotonicTime::max());
+    bool has_lost_events = false;  // A replica has restarted since replay_time, and no gap has been reported yet.
   };
 
   void renew_watch(const std::string& keyspace_name);
   // Tries the replicas in turn, until `missing_reply_count` more have answered.
   void send_subscription(ShardId shard_id, const Subscription& subscription, size_t attempt_count,
                          size_t missing_reply_count, StatusCallback on_done);
+  void check_service_time(const Subscription& subscription, const SubscriptionReply& reply);
   // Returns false for a duplicate.
   bool record_event(const Notification& notification);
   void handle_event(const Notification& notification);

@@ -35,6 +35,7 @@ void SubscriptionService::handle_call(replication::LocalReplica& replica, NodeId
   CatalogRequest request;
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
   if (!expiry_timer_.is_running()) expiry_timer_.start_timer(kWatchRenewalInterval);
+  first_call_times_.try_emplace(replica.get_shard_id(), scheduler_.get_time());
   if (request.has_subscribe()) return reply(add_subscription(replica.get_shard_id(), caller_id, request.subscribe()));
   if (request.has_required_closed_micros()) {
     if (replica.get_closed_micros() >= request.required_closed_micros()) return reply("1");
@@ -103,10 +104,11 @@ std::string SubscriptionService::add_subscription(ShardId shard_id, NodeId calle
   lease_ends_[{shard_id, subscription.partition()}][subscriber] =
       now + std::chrono::milliseconds(subscription.lease_millis());
 
-  const auto events = recent_events_.find(shard_id);
-  if (events == recent_events_.end()) return {};
-  const MonotonicTime replay_time = now - std::chrono::milliseconds(subscription.replay_millis());
   SubscriptionReply reply;
+  reply.set_service_millis((now - first_call_times_.at(shard_id)) / std::chrono::milliseconds(1));
+  const auto events = recent_events_.find(shard_id);
+  if (events == recent_events_.end()) return reply.SerializeAsString();
+  const MonotonicTime replay_time = now - std::chrono::milliseconds(subscription.replay_millis());
   reply.set_is_truncated(events->second.size() == kMaxRetainedEventCount && events->second.front().first > replay_time);
   for (const auto& [arrival_time, notification] : events->second) {
     if (arrival_time > replay_time &&

@@ -61,7 +61,8 @@ class SubscriptionService : public replication::ShardService {
   const std::function<std::vector<uint64_t>()> list_pending_tables_;
   std::map<Topic, std::map<Subscriber, MonotonicTime>> lease_ends_;
   std::map<ShardId, std::deque<std::pair<MonotonicTime, Notification>>> recent_events_;  // With their arrival times.
-  std::map<ObjectRevision, std::deque<FloorWaiter>> floor_waiters_;                      // None is empty.
+  std::map<ShardId, MonotonicTime> first_call_times_;
+  std::map<ObjectRevision, std::deque<FloorWaiter>> floor_waiters_;  // None is empty.
   Timer expiry_timer_{scheduler_, [this] { remove_expired_entries(); }};
 };
 

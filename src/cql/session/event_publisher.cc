@@ -22,8 +22,8 @@ constexpr size_t kMaxInterruptedKeyspaceCount = 2048;
 constexpr Duration kRoleRetryDelay = std::chrono::seconds(2);
 constexpr Duration kAnnouncementRetryDelay = std::chrono::milliseconds(500);
 // gocql handles its events after a pause of 1 s, and discards those beyond 1,000.
-constexpr size_t kReplicationBurstEventCount = 100;
-constexpr Duration kReplicationBurstInterval = std::chrono::milliseconds(2200);
+constexpr size_t kUpdateBurstEventCount = 100;
+constexpr Duration kUpdateBurstInterval = std::chrono::milliseconds(2200);
 
 constexpr std::string_view kStatusEventType = "STATUS_CHANGE";
 constexpr std::string_view kTopologyEventType = "TOPOLOGY_CHANGE";
@@ -57,7 +57,7 @@ absl::Status EventPublisher::add_subscription(ClientState& client, const std::ve
   const auto is_in_lost_region = [](const TopologyNode& node) {
     return !node.is_up && !node.former_region_names.empty();
   };
-  if (std::ranges::any_of(client.loop.topology->nodes, is_in_lost_region)) announce_replication_change(client);
+  if (std::ranges::any_of(client.loop.topology->nodes, is_in_lost_region)) announce_keyspace_updates(client);
   return absl::OkStatus();
 }
 
@@ -94,6 +94,14 @@ bool EventPublisher::update_interruptions(ClientState& client, const catalog::Ro
     if (!is_visible(role, grant.keyspace_id())) ids.insert(grant.keyspace_id());
   }
   return ids.size() > kMaxInterruptedKeyspaceCount;
+}
+
+// request_schema_reload names only the keyspaces of the role's grants, which gocql and the Node.js driver need.
+void EventPublisher::handle_gap(ClientState& client) {
+  const bool loads_lazily = client.driver.is_result_metadata_fixed || client.driver.keeps_prepared_id;
+  if (!loads_lazily || !is_visible(client.role->descriptor, 0)) return request_schema_reload(client);
+  if (!std::exchange(subscriptions_.at(&client).awaits_reload, true))
+    announce_keyspace_updates(client, /*precedes_reload=*/true);
 }
 
 void EventPublisher::request_schema_reload(ClientState& client) {
@@ -134,10 +142,10 @@ void EventPublisher::announce_gained_keyspaces(ClientState& client, const catalo
   add_announcement(std::move(announcement));
 }
 
-void EventPublisher::announce_replication_change(ClientState& client) {
+void EventPublisher::announce_keyspace_updates(ClientState& client, bool precedes_reload) {
   const auto subscription = subscriptions_.find(&client);
   if (subscription == subscriptions_.end() || !subscription->second.has_schema_events) return;
-  Announcement announcement{.client = client.weak_from_this(), .is_replication_change = true};
+  Announcement announcement{.client = client.weak_from_this(), .is_update = true, .precedes_reload = precedes_reload};
   if (is_visible(client.role->descriptor, 0)) {
     announcement.keyspace_cursor = "";
   } else {
@@ -150,10 +158,10 @@ void EventPublisher::announce_replication_change(ClientState& client) {
   add_announcement(std::move(announcement));
 }
 
-void EventPublisher::publish_replication_events(ClientState& client, Announcement announcement) {
+void EventPublisher::publish_keyspace_updates(ClientState& client, Announcement announcement) {
   std::vector<std::string>& names = announcement.keyspace_names;
-  for (size_t count = subscriptions_.at(&client).queued_events.size();
-       count < kReplicationBurstEventCount && !names.empty(); ++count) {
+  for (size_t count = subscriptions_.at(&client).queued_events.size(); count < kUpdateBurstEventCount && !names.empty();
+       ++count) {
     publish_schema_event(client, {.change = catalog::SchemaEvent::Change::kUpdated,
                                   .target = Target::kKeyspace,
                                   .keyspace_name = names.back(),
@@ -161,8 +169,8 @@ void EventPublisher::publish_replication_events(ClientState& client, Announcemen
     names.pop_back();
     announcement.keyspace_ids.pop_back();
   }
-  if (names.empty() && !announcement.keyspace_cursor) return;
-  scheduler_->schedule_task(kReplicationBurstInterval, [this, announcement = std::move(announcement)]() mutable {
+  if (names.empty() && !announcement.keyspace_cursor && !announcement.precedes_reload) return;
+  scheduler_->schedule_task(kUpdateBurstInterval, [this, announcement = std::move(announcement)]() mutable {
     add_announcement(std::move(announcement));
   });
 }
@@ -178,20 +186,23 @@ void EventPublisher::run_announcement_step() {
     const std::shared_ptr<ClientState> client = announcement.client.lock();
     if (client == nullptr || client->is_closed()) continue;
     catalog::Catalog& catalog = client->loop.catalog;
-    if (announcement.is_replication_change && !announcement.keyspace_names.empty()) {
-      publish_replication_events(*client, std::move(announcement));
+    if (announcement.is_update && !announcement.keyspace_names.empty()) {
+      publish_keyspace_updates(*client, std::move(announcement));
       continue;
     }
     if (announcement.table_cursor) return announce_tables(catalog, announcement, *announcement.table_cursor);
     if (!announcement.keyspace_names.empty()) return announce_keyspace(catalog, announcement);
-    if (!announcement.keyspace_cursor) continue;
+    if (!announcement.keyspace_cursor) {
+      if (announcement.precedes_reload) request_schema_reload(*client);
+      continue;
+    }
     return catalog.list_keyspaces(
         *announcement.keyspace_cursor,
         [this, &announcement](const absl::StatusOr<catalog::Page<catalog::KeyspaceDescriptor>>& page) {
           if (page.ok()) {
             for (const auto& keyspace : page->descriptors) {
               announcement.keyspace_names.push_back(keyspace.name());
-              if (announcement.is_replication_change) announcement.keyspace_ids.push_back(keyspace.keyspace_id());
+              if (announcement.is_update) announcement.keyspace_ids.push_back(keyspace.keyspace_id());
             }
             announcement.keyspace_cursor = page->next_cursor;
             if (page->next_cursor.empty()) announcement.keyspace_cursor.reset();
@@ -262,7 +273,8 @@ void EventPublisher::announce_object(const Announcement& announcement, Target ta
 void EventPublisher::publish_schema_event(ClientState& client, const catalog::SchemaEvent& event) {
   Subscription& subscription = subscriptions_.at(&client);
   if (client.has_failed) return;
-  if (event.is_gap || subscription.queued_events.size() == kMaxQueuedEventCount) return request_schema_reload(client);
+  if (event.is_gap) return handle_gap(client);
+  if (subscription.queued_events.size() == kMaxQueuedEventCount) return request_schema_reload(client);
   subscription.queued_events.push_back(event);
   if (subscription.send_timer == nullptr) {
     subscription.send_timer =
@@ -316,7 +328,7 @@ void EventPublisher::publish_topology_change(const Topology& previous, const Top
     return previous.region_names[node.region] != current.region_names[node.region] && !node.former_region_names.empty();
   };
   if (std::ranges::any_of(current.nodes, is_renamed)) {
-    for (const auto& [client, subscription] : subscriptions_) announce_replication_change(*client);
+    for (const auto& [client, subscription] : subscriptions_) announce_keyspace_updates(*client);
   }
   // Drivers identify a node in an event by its address.
   std::map<std::pair<std::string, uint16_t>, const TopologyNode*> previous_nodes;

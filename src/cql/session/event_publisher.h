@@ -45,29 +45,32 @@ class EventPublisher {
     // The keyspaces that the role has lost, or whose events were withheld. Zero stands for all.
     absl::flat_hash_set<uint64_t> interrupted_keyspace_ids;
     MonotonicTime bucket_full_time;  // Of the token bucket for schema events.
+    bool awaits_reload = false;      // See Announcement::precedes_reload.
     std::list<catalog::SchemaEvent> queued_events;
     std::unique_ptr<Timer> send_timer;  // Runs while queued_events is not empty.
   };
 
   // The CREATED events that a connection has yet to get for the keyspaces that its role has gained, or the UPDATED
-  // events for all of its keyspaces after a region was renamed.
+  // events for all of its keyspaces after a region was renamed or a gap.
   struct Announcement {
     std::weak_ptr<ClientState> client;
     std::vector<std::string> keyspace_names;     // Announced from the back.
     std::optional<std::string> keyspace_cursor;  // Set while further keyspaces have to be listed.
     std::optional<std::string> table_cursor;     // Set once only the tables of the last keyspace remain.
-    bool is_replication_change = false;
-    std::vector<uint64_t> keyspace_ids;  // Of keyspace_names, in a replication change.
+    bool is_update = false;
+    bool precedes_reload = false;        // request_schema_reload follows the update.
+    std::vector<uint64_t> keyspace_ids;  // Of keyspace_names, in an update.
   };
 
   // Records the keyspaces that the role has lost, and returns whether the connection can no longer be brought up to
   // date.
   bool update_interruptions(ClientState& client, const catalog::RoleDescriptor& previous_role);
+  void handle_gap(ClientState& client);
   void request_schema_reload(ClientState& client);
 
   void announce_gained_keyspaces(ClientState& client, const catalog::RoleDescriptor& previous_role);
-  void announce_replication_change(ClientState& client);
-  void publish_replication_events(ClientState& client, Announcement announcement);
+  void announce_keyspace_updates(ClientState& client, bool precedes_reload = false);
+  void publish_keyspace_updates(ClientState& client, Announcement announcement);
   void add_announcement(Announcement announcement);
   // Runs one catalog read at a time for all connections, which bounds the memory of the listings.
   void run_announcement_step();

@@ -238,6 +238,16 @@ TEST_F(IsolatedWatcherTest, GetsGapForExpiredEvents) {
   EXPECT_THAT(heal_partition(), testing::ElementsAre("gap"));
 }
 
+TEST_F(IsolatedWatcherTest, GetsGapForEventsThatRestartsHaveLost) {
+  start_watch();
+  create_table_during_partition(2min);
+  for (const size_t node_index : {0, 1}) {
+    get_cluster().stop_node(node_index);
+    get_cluster().start_node(node_index);
+  }
+  EXPECT_THAT(heal_partition(), testing::ElementsAre("gap"));
+}
+
 TEST_F(IsolatedWatcherTest, GetsGapForEventsBeforeItsStart) {
   create_table_during_partition(6min);
   start_watch();

@@ -207,6 +207,24 @@ TEST_F(RoleChangeTest, ClosedEventConnectionGetsAnEventForEachKeyspace) {
               testing::UnorderedElementsAre(HasSubstr("system"), HasSubstr("heavy"), HasSubstr("light")));
 }
 
+TEST_F(RoleChangeTest, GapNamesEveryKeyspaceToARoleOnAllKeyspaces) {
+  catalog::Grant grant;
+  grant.set_permissions(catalog::PERMISSION_SELECT);
+  run_change([&](auto on_done) { catalog_.grant_permissions("tenant", grant, on_done); });
+  ASSERT_EQ(run_request(*open_session(), Opcode::kQuery, encode_query_body("CREATE KEYSPACE other")).opcode,
+            Opcode::kResult);
+  revoke_permissions(0);
+  ASSERT_EQ(run_select().opcode, Opcode::kResult);
+  register_for_schema_events();
+  cluster.run_for(5s);
+  cluster.get_faults().isolated_region = 0;
+  cluster.run_for(6min);
+  cluster.get_faults().isolated_region.reset();
+  cluster.run_for(20s);
+  EXPECT_THAT(take_event_bodies(), testing::IsSupersetOf({HasSubstr("heavy"), HasSubstr("other")}));
+  EXPECT_TRUE(tenant_.is_finished());
+}
+
 // F66.
 TEST_F(RoleChangeTest, RenamedRegionIsAnnouncedForEachKeyspaceAndKeepsItsFormerName) {
   register_for_schema_events();
