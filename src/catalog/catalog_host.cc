@@ -19,15 +19,26 @@
 namespace tidemark::catalog {
 namespace {
 
-bool is_unfinished_operation(const RegisterKey& key, const RegisterRecord& record) {
+// Returns the id of the operation that finish_operation would finish, or zero.
+uint64_t get_operation_id(const RegisterKey& key, const RegisterRecord& record) {
   if (has_kind(key.name, DescriptorKind::kTable)) {
     const TableDescriptor table = parse_descriptor<TableDescriptor>(record).value_or(TableDescriptor());
-    return is_unfinished_table(table) || get_block_id(table) != 0 || table.has_unpublished_indexes();
+    if (get_block_id(table) != 0) return get_block_id(table);
+    if (is_unfinished_table(table)) return (table.table_id() + 2 * uint64_t{table.generation()}) | 1;
+    uint64_t digest = table.table_id();
+    for (const IndexDescriptor& index : table.indexes()) digest += std::hash<std::string>()(index.name());
+    return table.has_unpublished_indexes() ? digest | 1 : 0;
   }
-  if (!has_kind(key.name, DescriptorKind::kKeyspace)) return false;
+  if (!has_kind(key.name, DescriptorKind::kKeyspace)) return 0;
   const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(record).value_or(KeyspaceDescriptor());
-  return keyspace.state() == OBJECT_STATE_DROPPING || (is_visible(keyspace) && keyspace.has_pending_field()) ||
-         find_marked_type(keyspace) != nullptr || get_block_id(keyspace) != 0;
+  if (get_block_id(keyspace) != 0) return get_block_id(keyspace);
+  if (const UserType* type = find_marked_type(keyspace)) return type->drop_id();
+  if (is_visible(keyspace) && keyspace.has_pending_field()) return keyspace.pending_field().addition_id() | 1;
+  return keyspace.state() == OBJECT_STATE_DROPPING ? keyspace.keyspace_id() | 1 : 0;
+}
+
+bool is_unfinished_operation(const RegisterKey& key, const RegisterRecord& record) {
+  return get_operation_id(key, record) != 0;
 }
 
 template <typename Descriptor>
@@ -66,6 +77,10 @@ ResumableOperations make_resumable_operations(Context& context) {
   ResumableOperations operations;
   operations.is_unfinished = [](const RegisterKey& key, const RegisterRecord& record) {
     return !record.pending_steps().empty() || is_unfinished_operation(key, record);
+  };
+  operations.get_operation_id = [](const RegisterKey& key, const RegisterRecord& record) {
+    const uint64_t operation_id = get_operation_id(key, record);
+    return operation_id != 0 ? operation_id : get_pending_revision(record);
   };
   operations.finish_operation = [&context](const RegisterKey& key, const RegisterRecord& record, Task on_done) {
     const auto finish_part = [&context, key, record](size_t index, StatusCallback on_step) {

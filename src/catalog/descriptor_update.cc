@@ -5,6 +5,87 @@
 #include "catalog/pending_steps.h"
 
 namespace tidemark::catalog {
+namespace {
+
+// The floor of each alteration of a table restarts the writes in flight, and a late write from another region takes
+// longer than an alteration. So a series of them pauses before a write is too old to be repeated.
+constexpr uint64_t kRevisionsPerPause = 12;
+constexpr Duration kAlterationPause = std::chrono::seconds(1);
+
+// Returns how long `edit` of `current` must wait, or zero.
+Duration get_alteration_delay(const Environment& environment, const RegisterKey& key, const RegisterRecord& current,
+                              const Edit& edit) {
+  if (!has_kind(key.name, DescriptorKind::kTable) || !edit.is_changed || edit.enforcement.object_id == 0 ||
+      current.revision() % kRevisionsPerPause != 0)
+    return {};
+  const ClockMicros change_micros =
+      parse_descriptor<TableDescriptor>(current).value_or(TableDescriptor()).change_micros();
+  const std::optional<ClockMicros> now_micros = environment.read_clock();
+  if (!now_micros) return {};
+  const Duration age = std::chrono::microseconds(*now_micros - std::min(*now_micros, change_micros));
+  return std::max(kAlterationPause - age, Duration::zero());
+}
+
+void run_record_update(Context& context, RegisterKey key, const RecordEditor& editor, UpdateCallback on_done,
+                       FirstBallot first_ballot, UpdatePriority priority, bool has_paused) {
+  if (!is_valid_key(key)) {
+    return on_done(absl::InvalidArgumentError(fmt::format("a name must have 1 to {} bytes", kMaxNameBytes)));
+  }
+  const auto last_edit = std::make_shared<Edit>();
+  const auto proposed_edit = std::make_shared<Edit>();
+  const auto proposed_steps = std::make_shared<PlannedSteps>();
+  const auto delay = std::make_shared<Duration>();  // As of the editor's last run.
+  RegisterUpdate update{
+      .key = key, .first_ballot = std::move(first_ballot), .region = context.environment.region, .priority = priority};
+  if (has_kind(key.name, DescriptorKind::kTable)) update.parent_name = to_underlying(DescriptorKind::kKeyspace);
+  update.updater = [&context, key, editor, has_paused, delay, last_edit, proposed_edit, proposed_steps](
+                       const RegisterRecord& current,
+                       const RegisterRecord& parent) -> absl::StatusOr<std::optional<RegisterChange>> {
+    RegisterChange change;
+    TIDEMARK_ASSIGN_OR_RETURN(*last_edit, editor(current, parent, change));
+    if (!has_paused) *delay = get_alteration_delay(context.environment, key, current, *last_edit);
+    if (*delay > Duration::zero() || (!last_edit->is_changed && !last_edit->is_recorded)) return std::nullopt;
+    *proposed_edit = *last_edit;
+    *proposed_steps = plan_steps(context, current, *last_edit);
+    change.pending_steps = proposed_steps->serialized_steps;
+    change.max_counted_records = last_edit->max_table_count;
+    return change;
+  };
+  context.registers.update_register(std::move(update), [&context, key = std::move(key), editor, priority, delay,
+                                                        last_edit, proposed_edit, proposed_steps,
+                                                        on_done = std::move(on_done)](
+                                                           absl::StatusOr<UpdateResult> result) mutable {
+    if (absl::IsOutOfRange(result.status())) {
+      return on_done(absl::ResourceExhaustedError(
+          fmt::format("Keyspace {} has too many tables: {}", key.partition, std::string(result.status().message()))));
+    }
+    if (!result.ok()) return on_done(result.status());
+    if (!result->is_changed && *delay > Duration::zero()) {
+      return context.environment.scheduler.schedule_task(*delay, [=, &context, on_done = std::move(on_done)]() mutable {
+        run_record_update(context, key, editor, std::move(on_done), {}, priority, /*has_paused=*/true);
+      });
+    }
+    const uint64_t revision = result->record.revision();
+    if (revision != 0) context.cache.invalidate_descriptor(make_cache_key(key), revision);
+    const Edit& edit = result->is_changed ? *proposed_edit : *last_edit;
+    const RegisterRecord record = result->record;
+    const bool finishes_steps = result->is_changed && !proposed_steps->includes_earlier_steps &&
+                                record.pending_steps() == proposed_steps->serialized_steps;
+    result->is_changed &= edit.is_changed;
+    run_edit_steps(
+        context, key, record, edit,
+        [&context, key, finishes_steps, result = std::move(result),
+         on_done = std::move(on_done)](const absl::Status& status) mutable {
+          if (status.ok() && finishes_steps) context.registers.clear_pending_steps(key, result->record);
+          if (status.ok()) return on_done(std::move(result));
+          on_done(absl::DeadlineExceededError(fmt::format(
+              "the change is decided, but some nodes may not apply it yet; repeat the statement to wait for them ({})",
+              std::string(status.message()))));
+        });
+  });
+}
+
+}  // namespace
 
 Edit make_event_edit(EventMessage::Change change, EventMessage::Target target, uint64_t keyspace_id,
                      const std::string& object_name) {
@@ -35,55 +116,10 @@ uint64_t generate_object_id(Context& context) {
   return context.environment.scheduler.generate_random() | kFirstUserTableId;
 }
 
-void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done,
+void update_record(Context& context, RegisterKey key, const RecordEditor& editor, UpdateCallback on_done,
                    FirstBallot first_ballot, UpdatePriority priority) {
-  if (!is_valid_key(key)) {
-    return on_done(absl::InvalidArgumentError(fmt::format("a name must have 1 to {} bytes", kMaxNameBytes)));
-  }
-  const auto last_edit = std::make_shared<Edit>();
-  const auto proposed_edit = std::make_shared<Edit>();
-  const auto proposed_steps = std::make_shared<PlannedSteps>();
-  RegisterUpdate update{
-      .key = key, .first_ballot = std::move(first_ballot), .region = context.environment.region, .priority = priority};
-  if (has_kind(key.name, DescriptorKind::kTable)) update.parent_name = to_underlying(DescriptorKind::kKeyspace);
-  update.updater = [&context, editor = std::move(editor), last_edit, proposed_edit, proposed_steps](
-                       const RegisterRecord& current,
-                       const RegisterRecord& parent) -> absl::StatusOr<std::optional<RegisterChange>> {
-    RegisterChange change;
-    TIDEMARK_ASSIGN_OR_RETURN(*last_edit, editor(current, parent, change));
-    if (!last_edit->is_changed && !last_edit->is_recorded) return std::nullopt;
-    *proposed_edit = *last_edit;
-    *proposed_steps = plan_steps(context, current, *last_edit);
-    change.pending_steps = proposed_steps->serialized_steps;
-    change.max_counted_records = last_edit->max_table_count;
-    return change;
-  };
-  context.registers.update_register(std::move(update), [&context, key = std::move(key), last_edit, proposed_edit,
-                                                        proposed_steps, on_done = std::move(on_done)](
-                                                           absl::StatusOr<UpdateResult> result) mutable {
-    if (absl::IsOutOfRange(result.status())) {
-      return on_done(absl::ResourceExhaustedError(
-          fmt::format("Keyspace {} has too many tables: {}", key.partition, std::string(result.status().message()))));
-    }
-    if (!result.ok()) return on_done(result.status());
-    const uint64_t revision = result->record.revision();
-    if (revision != 0) context.cache.invalidate_descriptor(make_cache_key(key), revision);
-    const Edit& edit = result->is_changed ? *proposed_edit : *last_edit;
-    const RegisterRecord record = result->record;
-    const bool finishes_steps = result->is_changed && !proposed_steps->includes_earlier_steps &&
-                                record.pending_steps() == proposed_steps->serialized_steps;
-    result->is_changed &= edit.is_changed;
-    run_edit_steps(
-        context, key, record, edit,
-        [&context, key, finishes_steps, result = std::move(result),
-         on_done = std::move(on_done)](const absl::Status& status) mutable {
-          if (status.ok() && finishes_steps) context.registers.clear_pending_steps(key, result->record);
-          if (status.ok()) return on_done(std::move(result));
-          on_done(absl::DeadlineExceededError(fmt::format(
-              "the change is decided, but some nodes may not apply it yet; repeat the statement to wait for them ({})",
-              std::string(status.message()))));
-        });
-  });
+  run_record_update(context, std::move(key), editor, std::move(on_done), std::move(first_ballot), priority,
+                    /*has_paused=*/false);
 }
 
 Callback<absl::Status> report_completion(absl::StatusOr<bool> result, ChangeCallback on_done) {

@@ -78,7 +78,7 @@ using RecordEditor = std::function<absl::StatusOr<Edit>(const RegisterRecord& cu
                                                         RegisterChange& change)>;
 
 // Updates the register, then this node's cache, then runs the steps of the edit (catalog/pending_steps.h).
-void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done,
+void update_record(Context& context, RegisterKey key, const RecordEditor& editor, UpdateCallback on_done,
                    FirstBallot first_ballot = {}, UpdatePriority priority = UPDATE_PRIORITY_NORMAL);
 
 inline UpdatePriority get_update_priority(const Ordering& ordering) {

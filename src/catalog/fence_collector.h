@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -12,9 +14,10 @@
 
 namespace tidemark::catalog {
 
-// Removes the drop fences that no request can meet any more, and the revision floors of their tables.
+// Removes the drop fences that no request can meet any more, the revision floors of their tables and keyspaces, and the
+// definition copies of dropped tables, types and keyspaces.
 //
-// 1. A fence is a candidate if no descriptor names its store.
+// 1. A fence or copy is a candidate if no descriptor that is read after it names its store or type.
 // 2. Once every replica's closed timestamp has passed that check, no replica can return an older descriptor.
 // 3. Once the cached descriptors and their requests have expired too, the fence row is deleted in every shard. Its
 //    tombstone still fences until it is purged, which happens only when replicas refuse the versions of all earlier
@@ -33,13 +36,17 @@ class FenceCollector {
   struct Row {
     StoreName store_name;
     std::string partition_key;
+    std::string clustering_key;  // Empty unless it is a definition copy.
+    uint64_t revision = 0;       // Of a definition copy.
   };
 
   void start_pass();
   void finish_pass();
   // Appends the live rows of a system store in kCollectorShard to rows_.
   void list_rows(const StoreName& store_name, std::string resume_position, Task on_done);
-  void check_for_restores(const std::string& cursor);
+  void read_keyspaces(const std::string& cursor);
+  void record_type_names(const KeyspaceDescriptor& keyspace);
+  [[nodiscard]] bool is_copy_needed(const Row& row, const std::set<StoreName>& described_stores) const;
   void select_candidates(const std::set<StoreName>& described_stores);
   void wait_for_replicas(ClockMicros clock_micros);
   void remove_rows();
@@ -49,7 +56,10 @@ class FenceCollector {
   const RegisterClient registers_{environment_};
   bool is_enabled_ = false;
   bool is_running_ = false;  // A pass is scheduled or under way.
+  size_t pass_count_ = 0;
   std::vector<Row> rows_;
+  // By the object id of each definition copy: the types of the keyspace with that id, if it exists.
+  std::map<uint64_t, std::optional<std::set<std::string>>> type_names_;
 };
 
 }  // namespace tidemark::catalog

@@ -24,6 +24,12 @@ void FenceQueue::run_fence(uint64_t keyspace_id, Callback<StatusCallback> send_r
   start_fences();
 }
 
+void FenceQueue::continue_fence(uint64_t keyspace_id, Callback<StatusCallback> send_requests, StatusCallback on_done) {
+  queues_[keyspace_id].push_front(
+      {std::move(send_requests), environment_.scheduler.get_time() + kBroadcastTimeout, std::move(on_done)});
+  start_fences();
+}
+
 FenceQueue::WaitingFence FenceQueue::take_next_fence() {
   auto queue = queues_.upper_bound(last_keyspace_id_);
   if (queue == queues_.end()) queue = queues_.begin();
@@ -48,6 +54,7 @@ void FenceQueue::start_fences() {
       start_fences();
     });
   }
+  if (queues_.empty()) skips_surveys_ = false;
 }
 
 }  // namespace tidemark::catalog

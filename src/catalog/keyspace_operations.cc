@@ -7,6 +7,7 @@
 #include "catalog/type_operations.h"
 #include "catalog/write_block.h"
 #include "catalog/write_pause.h"
+#include "model/mutation.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -311,12 +312,18 @@ void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, 
     if (is_announced) return Edit{.is_changed = true, .notification = Notification(), .is_awaited = false};
     return make_keyspace_edit(EventMessage::CHANGE_DROPPED, current);
   };
-  drop_tables(context, keyspace, revision, is_announced,
-              [&context, key = make_keyspace_key(keyspace.name()), free_name,
-               on_done = std::move(on_done)](const absl::Status& status) mutable {
-                if (!status.ok()) return on_done(status);
-                finish_removal<KeyspaceDescriptor>(context, key, free_name, std::move(on_done));
-              });
+  const auto start_step = [&context, keyspace, revision, is_announced](size_t index, StatusCallback on_step) {
+    if (index == 0) return drop_tables(context, keyspace, revision, is_announced, std::move(on_step));
+    // No table has this id. The fence tells the FenceCollector that the keyspace's floor is obsolete.
+    context.fence_queue.write_fence(keyspace.keyspace_id(), make_fence_mutation({.table_id = keyspace.keyspace_id()}),
+                                    std::move(on_step));
+  };
+  run_steps(2, 2, start_step,
+            [&context, key = make_keyspace_key(keyspace.name()), free_name,
+             on_done = std::move(on_done)](const absl::Status& status) mutable {
+              if (!status.ok()) return on_done(status);
+              finish_removal<KeyspaceDescriptor>(context, key, free_name, std::move(on_done));
+            });
 }
 
 }  // namespace tidemark::catalog

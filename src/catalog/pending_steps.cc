@@ -90,6 +90,8 @@ void run_edit_steps(Context& context, const RegisterKey& key, const RegisterReco
       });
 }
 
+uint64_t get_pending_revision(const RegisterRecord& record) { return parse_steps(record).revision(); }
+
 bool has_pending_floor(const RegisterRecord& record, uint64_t max_revision) {
   const PendingSteps steps = parse_steps(record);
   return std::ranges::any_of(steps.floors(),

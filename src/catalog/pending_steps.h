@@ -20,6 +20,9 @@ PlannedSteps plan_steps(const Context& context, const RegisterRecord& current, c
 void run_edit_steps(Context& context, const RegisterKey& key, const RegisterRecord& record, const Edit& edit,
                     StatusCallback on_done);
 
+// Returns the last revision that added to the pending steps of `record`, or zero if it has none.
+uint64_t get_pending_revision(const RegisterRecord& record);
+
 // Whether `record` still names a floor of `max_revision` or an earlier one.
 bool has_pending_floor(const RegisterRecord& record, uint64_t max_revision);
 

@@ -116,15 +116,19 @@ void choose_removal_time(const Environment& environment, const StatementPointer&
 }
 
 // The writes have stopped, so the search misses none that is acknowledged.
-void check_removal_time(const Environment& environment, const StatementPointer& statement,
+void check_removal_time(Context& context, uint64_t keyspace_id, const StatementPointer& statement,
                         const std::shared_ptr<StoppedWrites>& stopped, StatusCallback on_done) {
   if (stopped->store_names.empty()) return on_done(absl::OkStatus());
-  const Duration delay = std::max(find_drain_time(*stopped) - environment.scheduler.get_time(), Duration::zero());
-  environment.scheduler.schedule_task(delay,
-                                      [&environment, statement, stopped, on_done = std::move(on_done)]() mutable {
-                                        rule_out_writes(environment.shard_client, statement, stopped->store_names,
-                                                        stopped->removal_micros, std::move(on_done));
-                                      });
+  const auto search_shards = [&context, statement, stopped](StatusCallback on_searched) {
+    rule_out_writes(context.environment.shard_client, statement, stopped->store_names, stopped->removal_micros,
+                    std::move(on_searched));
+  };
+  Task start_search = [&context, keyspace_id, search_shards, on_done = std::move(on_done)]() mutable {
+    context.fence_queue.continue_fence(keyspace_id, search_shards, std::move(on_done));
+  };
+  const Duration delay = find_drain_time(*stopped) - context.environment.scheduler.get_time();
+  delay > Duration::zero() ? context.environment.scheduler.schedule_task(delay, std::move(start_search))
+                           : start_search();
 }
 
 void poll_cluster_time(const Environment& environment, ClockMicros time_micros, MonotonicTime deadline,
@@ -183,8 +187,10 @@ void enforce_write_block(Context& context, const RegisterKey& key, uint64_t keys
   notification.set_revision(floor.revision + (floor.object_id == keyspace_id ? 1 : 0));
   const auto start_step = [=, &context](size_t index, StatusCallback on_step) {
     if (index == 1) {
+      if (context.fence_queue.skips_surveys()) return on_step(absl::OkStatus());
       return survey_floor(context.environment, notification, floor,
-                          [stopped, on_step = std::move(on_step)](PendingTableIds table_ids) mutable {
+                          [&context, stopped, on_step = std::move(on_step)](PendingTableIds table_ids) mutable {
+                            if (!table_ids) context.fence_queue.record_failed_survey();
                             stopped->pending_table_ids = std::move(table_ids);
                             on_step(absl::OkStatus());
                           });
@@ -195,15 +201,14 @@ void enforce_write_block(Context& context, const RegisterKey& key, uint64_t keys
                           choose_removal_time(context.environment, statement, stopped, list_stores, std::move(on_step));
                         });
   };
-  // The survey and the check send five times as many requests as the floor, so they share its slot of the queue.
-  const auto send_requests = [&environment, statement, stopped, start_step](StatusCallback on_checked) {
-    run_steps(
-        2, 2, start_step,
-        [&environment, statement, stopped, on_checked = std::move(on_checked)](const absl::Status& status) mutable {
-          status.ok() ? check_removal_time(environment, statement, stopped, std::move(on_checked)) : on_checked(status);
-        });
-  };
-  context.fence_queue.run_fence(keyspace_id, send_requests, std::move(report_result));
+  // The survey and the check send five times as many requests as the floor, so they need a slot of the queue too.
+  context.fence_queue.run_fence(
+      keyspace_id, [start_step](StatusCallback on_stopped) { run_steps(2, 2, start_step, std::move(on_stopped)); },
+      [&context, keyspace_id, statement, stopped,
+       report_result = std::move(report_result)](const absl::Status& status) mutable {
+        status.ok() ? check_removal_time(context, keyspace_id, statement, stopped, std::move(report_result))
+                    : report_result(status);
+      });
 }
 
 }  // namespace tidemark::catalog

@@ -17,7 +17,7 @@ using storage::KeyRange;
 // A step reads one page of each store.
 constexpr size_t kMaxStepCount = 24;
 // A shorter run of retired registers than this fraction of a page is not worth a range.
-constexpr uint32_t kMaxRangesPerPage = 64;
+constexpr uint32_t kMaxRangesPerPage = 256;
 
 // Returns the first order key after `cursor`.
 absl::StatusOr<std::string> get_resume_key(ShardId shard_id, const std::string& cursor) {

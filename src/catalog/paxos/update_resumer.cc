@@ -83,12 +83,15 @@ void UpdateResumer::schedule_check(const RegisterKey& key) {
 void UpdateResumer::check_register(const RegisterKey& key, const RegisterRecord& record, uint64_t earlier_revision) {
   const uint64_t accepted_revision = accepted_revisions_.at(key);
   const bool is_published = record.revision() >= accepted_revision;
+  const uint64_t operation_id = operations_.get_operation_id(key, record);
+  const bool is_overdue = std::exchange(operation_ids_[key], operation_id) == operation_id && operation_id != 0;
   if (is_published && !operations_.is_unfinished(key, record)) {
     accepted_revisions_.erase(key);
-  } else if (accepted_revision != earlier_revision) {
+    operation_ids_.erase(key);
+  } else if (accepted_revision != earlier_revision && !is_overdue) {
     // Another node is making progress, but perhaps with other statements.
     operations_.finish_overdue_steps(key, record, earlier_revision, [this, key] { schedule_check(key); });
-  } else if (is_published) {
+  } else if (is_published || accepted_revision != earlier_revision) {
     operations_.finish_operation(key, record, [this, key] { schedule_check(key); });
   } else {
     client_.settle_revision(key, accepted_revision,

@@ -14,6 +14,8 @@ namespace tidemark::catalog {
 struct ResumableOperations {
   // Whether `record` is an intermediate step.
   std::function<bool(const RegisterKey& key, const RegisterRecord& record)> is_unfinished;
+  // Returns a number that stays equal while one operation is unfinished, whatever else changes. Zero: there is none.
+  std::function<uint64_t(const RegisterKey& key, const RegisterRecord& record)> get_operation_id;
   // Tries once to finish the operation. Must tolerate concurrent attempts by other nodes.
   std::function<void(const RegisterKey& key, const RegisterRecord& record, Task on_done)> finish_operation;
   // Tries once to run the pending steps of `record`, if any is of `max_revision` or earlier and must not wait for the
@@ -28,7 +30,7 @@ struct ResumableOperations {
 // follows two promises, so any two replicas settle it without the third.
 class UpdateResumer {
  public:
-  // `region` is this node's; `delay` is how long a register must stay unchanged before this node acts.
+  // `region` is this node's; `delay` is how long a register or its operation must stay unchanged before this node acts.
   UpdateResumer(const RegisterClient& client, RegionIndex region, Duration delay, ResumableOperations operations)
       : client_(client), region_(region), delay_(delay), operations_(std::move(operations)) {}
 
@@ -52,6 +54,7 @@ class UpdateResumer {
   ResumableOperations operations_;
   std::set<ShardId> shard_ids_;
   std::map<RegisterKey, uint64_t> accepted_revisions_;
+  std::map<RegisterKey, uint64_t> operation_ids_;  // At the last check.
 };
 
 }  // namespace tidemark::catalog

@@ -287,6 +287,23 @@ TEST_P(DrainTest, BurstOfDropsRunsFewSurveysAtOnce) {
   for (const Result* result : results) EXPECT_THAT(await_change(*result), Yields(true));
 }
 
+// K1239.
+TEST_P(DrainTest, BurstOfDropsSucceedsBesideASilentReplica) {
+  constexpr size_t kTableCount = 400;
+  for (size_t index = 0; index < kTableCount; ++index)
+    ASSERT_THAT(create_table(3, fmt::format("t{}", index)), Yields(true));
+  get_cluster().get_faults().silent_region = 2;
+  get_cluster().set_clock(10s);
+  set_statement(std::make_shared<FakeStatement>(9s));
+  std::vector<const Result*> results;
+  for (size_t index = 0; index < kTableCount; ++index) {
+    const auto table = make_reference(fmt::format("t{}", index));
+    results.push_back(&start_change(3, &Catalog::drop_table, table, Conditional::kNo));
+  }
+  EXPECT_EQ(std::ranges::count_if(results, [&](const Result* result) { return await_change(*result).ok(); }),
+            kTableCount);
+}
+
 TEST_P(DrainTest, SearchWaitsOnlyForConditionalWritesToItsTable) {
   const uint64_t table_id = read_table("t").value().table_id();
   get_cluster().get_faults().pending_table_ids = {table_id + 1};

@@ -4,6 +4,7 @@
 
 #include "catalog/type_usage.h"
 #include "model/guard_read.h"
+#include "model/read_result.h"
 #include "model/revision_floor.h"
 
 namespace tidemark::catalog {
@@ -38,7 +39,7 @@ class FakeCluster::Replica final : public replication::LocalReplica {
       : scheduler_(scheduler), cluster_(cluster), region_(region), shard_id_(shard_id) {}
 
   [[nodiscard]] ShardId get_shard_id() const override { return shard_id_; }
-  [[nodiscard]] ClockMicros get_closed_micros() const override { return 0; }
+  [[nodiscard]] ClockMicros get_closed_micros() const override { return cluster_.faults_.closed_micros; }
   void request_closed_timestamp() override {}
   [[nodiscard]] std::optional<std::vector<uint64_t>> list_tables_written_after(
       ClockMicros /*max_micros*/) const override {
@@ -160,7 +161,7 @@ class FakeCluster::Node final : public Scheduler,
     if (cluster_.nodes_[request.replica] == nullptr) return on_done(absl::UnavailableError("stopped"));
     const auto pending = std::make_shared<ReplyCallback>(std::move(on_done));
     schedule_task(request.timeout, [pending] { finish_call(*pending, absl::DeadlineExceededError("no reply")); });
-    if (is_dropped(request)) return;
+    if (is_dropped(request) || cluster_.faults_.silent_region == request.replica) return;
     do {
       cluster_.send_task(index_, request.replica,
                          [caller = weak_from_this(), index = index_, shard_id, request, pending](Node& receiver) {
@@ -251,6 +252,16 @@ size_t FakeCluster::count_fenced_shards(const StoreName& store_name) {
   size_t count = 0;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (committed_store_.is_store_fenced(static_cast<ShardId>(shard), store_name)) ++count;
+  }
+  return count;
+}
+
+size_t FakeCluster::count_rows(const StoreName& store_name) {
+  size_t count = 0;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    committed_store_.read_rows(
+        static_cast<ShardId>(shard), encode_read_request({.store_name = store_name}),
+        [&count](const absl::StatusOr<std::string>& rows) { count += ReadResultReader(rows.value()).get_row_count(); });
   }
   return count;
 }

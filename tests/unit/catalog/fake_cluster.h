@@ -23,6 +23,8 @@ struct Faults {
   std::optional<ShardId> unavailable_shard;    // Refuses writes.
   std::vector<uint64_t> pending_table_ids;     // Node 2 is deciding conditional writes to these.
   std::optional<RegionIndex> lagging_region;   // Its replica applies each write 10 s late.
+  std::optional<RegionIndex> silent_region;    // Its replica answers no call.
+  ClockMicros closed_micros = 0;               // Of every replica.
   // Returns whether to drop a Paxos request for the replica in a region.
   std::function<bool(RegionIndex, const PaxosRequest&)> drops_request;
 };
@@ -79,6 +81,8 @@ class FakeCluster final : public Scheduler {
   void set_epoch(RegionIndex region, uint64_t epoch) { epochs_.at(region) = epoch; }
 
   [[nodiscard]] size_t count_fenced_shards(const StoreName& store_name);
+  // Counts the live rows of all shards.
+  [[nodiscard]] size_t count_rows(const StoreName& store_name);
   // Whether that replica refuses a write to `store_name` that was planned with `revision` of its table.
   [[nodiscard]] bool is_refused(RegionIndex region, const StoreName& store_name, uint64_t revision);
   [[nodiscard]] size_t get_read_count() const { return read_count_; }

@@ -330,6 +330,21 @@ TEST_F(FinalizedSchemaRaceTest, RoleCannotPreventItsRestriction) {
   EXPECT_THAT(collect_failed_restrictions(), testing::IsEmpty());
 }
 
+TEST_F(FinalizedSchemaRaceTest, SuperuserCannotPreventItsDemotion) {
+  for (const char* own_text : {"REVOKE ALL ON KEYSPACE shop FROM {}", "ALTER ROLE {} WITH PASSWORD = 'secret'"}) {
+    const std::string name = create_tenant();
+    run_as_admin(fmt::format("ALTER ROLE {} WITH SUPERUSER = true", name));
+    logins_[name] = load_role(name).value();
+    for (int index = 0; index < 16; ++index) {
+      repeat_statement(0, name, fmt::format(fmt::runtime(own_text), name));
+      cluster_.run_for(65ms);
+    }
+    EXPECT_EQ(run_statement(5, "admin", fmt::format("ALTER ROLE {} WITH SUPERUSER = false", name)), absl::OkStatus())
+        << own_text;
+    stop_repetitions();
+  }
+}
+
 // The tolerance for a slow restriction needs format 6 (K1227).
 TEST_F(SchemaRaceTest, RoleCannotPreventItsSlowRestriction) {
   const absl::Status status = run_slow_restriction();
@@ -446,6 +461,34 @@ TEST_F(SchemaRaceTest, InterruptedTypeDropDoesNotUndoALaterAddition) {
     cluster_.run_for(2s);
     EXPECT_THAT(run_statement(3, "admin", text).ToString(), HasSubstr("does not exist"));
     cluster_.run_for(12s);
+  }
+}
+
+// K631. A write is repeated for 7 s, and a late one from the farthest region takes up to 0.5 s.
+TEST_F(FinalizedSchemaRaceTest, SeriesOfAlterationsPausesForWrites) {
+  run_as_admin("CREATE TABLE items (id int PRIMARY KEY)");
+  MonotonicTime pause_end_time = cluster_.get_time();
+  for (int index = 0; index < 60; ++index) {
+    const MonotonicTime start_time = cluster_.get_time();
+    run_as_admin(fmt::format("ALTER TABLE items ADD c{} int", index));
+    if (cluster_.get_time() - start_time > 900ms) pause_end_time = cluster_.get_time();
+    ASSERT_LT(cluster_.get_time() - pause_end_time, 5s) << "index=" << index;
+  }
+  EXPECT_EQ(read_table("items").attributes_size(), 61);
+}
+
+// K1240.
+TEST_F(SchemaRaceTest, RepeatedCreationDoesNotPostponeAnInterruptedTypeChange) {
+  for (const char* text : {"ALTER TYPE address ADD city text", "DROP TYPE address"}) {
+    run_as_admin("CREATE TYPE IF NOT EXISTS address (street text)");
+    cluster_.run_for(10s);
+    interrupt_statement(text);
+    repeat_statement(3, "admin", "CREATE KEYSPACE IF NOT EXISTS shop");
+    cluster_.run_for(12s);
+    const catalog::KeyspaceDescriptor keyspace = load_keyspace()->descriptor;
+    EXPECT_FALSE(keyspace.has_pending_field()) << text;
+    EXPECT_EQ(keyspace.user_types().empty(), text[0] == 'D') << text;
+    stop_repetitions();
   }
 }
 
