@@ -440,7 +440,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K600](bugs/K600-condition-skips-earlier-batch.md) | A condition sees a plain write without the logged batch that precedes it | fixed | `tests/regression/conditional_writes/test_condition_skips_earlier_batch.py` |
 | [K601](bugs/K601-conditional-write-denied-after-grant.md) | A node that has missed a grant denies a conditional write | fixed | `tests/regression/tenant_isolation/test_conditional_write_after_grant.py` |
 | [K630](bugs/K630-undecided-epoch-refuses-writes.md) | An undecided timestamp epoch refuses writes | open | None yet |
-| [K631](bugs/K631-series-of-changes-fails-write.md) | A series of schema changes fails a concurrent write | partly fixed | `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write` |
+| [K631](bugs/K631-series-of-changes-fails-write.md) | A series of schema changes fails a concurrent write | fixed | `FinalizedSchemaRaceTest.SeriesOfAlterationsPausesForWrites`, `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write` |
 | [K640](bugs/K640-superseded-write-missed-by-condition.md) | A late write is acknowledged although a conditional write has missed it | fixed | `tests/regression/conditional_writes/test_superseded_write.py`, `WriteConflictTest.ConditionalWriteIsNoSuccessor` |
 | [K760](bugs/K760-superseded-write-skips-lease.md) | A superseded write is acknowledged while the home replica still serves the old value | fixed | `LateWriteTest.SupersededWriteOutlastsLeaseOfHomeReplica` |
 | [K660](bugs/K660-falling-constant-widens-removal.md) | A falling constant doubles the tolerance of `TRUNCATE` | fixed | `tests/unit/cql/statement_order_test.cc` |
@@ -485,7 +485,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K932](bugs/K932-archiver-waits-for-idle-shards.md) | The archiver waits 40 s for idle shards | fixed | `tests/integration/test_tenant_move.py` |
 | [K951](bugs/K951-restore-takes-wall-time-for-cluster-time.md) | A restore takes a wall clock time for a cluster time | fixed | `ArchiverTest.TimesOfForgottenEpochsAreRefused` |
 | [K952](bugs/K952-delayed-serial-read-is-invalid.md) | A delayed `SERIAL` read gets `Invalid` | fixed | `tests/regression/write_order/test_delayed_serial_read.py` |
-| [K953](bugs/K953-schema-statements-exceed-java-timeout.md) | Three schema statements exceed the Java driver's default timeout | open | None |
+| [K953](bugs/K953-schema-statements-exceed-java-timeout.md) | Three schema statements exceed the Java driver's default timeout | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_java_schema_change_outlasts_the_default_timeout` |
 | [K980](bugs/K980-feed-enabling-lost-in-recovery.md) | A window lacks changes after a recovery has lost the enabling of its feed | reverted with its feature | None |
 | [K870](bugs/K870-pipelined-conditions-reordered-by-recreation.md) | Pipelined conditional writes change their order if the table is created again | fixed | `RowAccessTest.RowIsTheSameAfterItsTableIsCreatedAgain` |
 | [K977](bugs/K977-stale-quota-verdict.md) | A node that missed the end of a storage quota calls writes invalid | reverted with its feature | None |
@@ -597,10 +597,10 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1234](bugs/K1234-reload-keeps-ca-path.md) | After SIGHUP, some calls read the previous `ca_file` | fixed | `tests/integration/test_credential_rotation.py` |
 | [K1235](bugs/K1235-refused-role-option-is-logged.md) | The log holds the value of a refused role option | fixed | `tests/integration/test_credential_rotation.py` |
 | [K1236](bugs/K1236-node-settings-have-two-generators.md) | The manual's Node.js code has two timestamp generators | fixed | `tests/integration/test_recommended_settings.py` |
-| [K1237](bugs/K1237-closure-leaves-lazy-drivers-stale.md) | gocql and Node.js keep their metadata after the closure of an event connection | partly fixed | `RoleChangeTest.ClosedEventConnectionGetsAnEventForEachKeyspace` in `tests/unit/cql/role_change_test.cc` |
+| [K1237](bugs/K1237-closure-leaves-lazy-drivers-stale.md) | gocql and Node.js keep their metadata after the closure of an event connection | fixed | `ClosedEventConnectionGetsAnEventForEachKeyspace` and `GapNamesEveryKeyspaceToARoleOnAllKeyspaces` in `tests/unit/cql/role_change_test.cc` |
 | [K1238](bugs/K1238-paused-node-blocks-prepare.md) | Beside a paused node, the first use of a statement fails or blocks | fixed in the recommended settings, except for one round trip in Node.js | `tests/integration/test_recommended_settings.py::test_new_statements_complete_beside_paused_node` |
-| [K1239](bugs/K1239-drop-burst-cancelled-beside-paused-node.md) | Beside a paused node, a burst of drops is partly cancelled | open | none yet |
-| [K1240](bugs/K1240-repeated-creation-postpones-type-change.md) | A repeated `CREATE KEYSPACE IF NOT EXISTS` postpones an interrupted change of a type | open | none yet |
+| [K1239](bugs/K1239-drop-burst-cancelled-beside-paused-node.md) | Beside a paused node, a burst of drops is partly cancelled | fixed | `DrainTest.BurstOfDropsSucceedsBesideASilentReplica` |
+| [K1240](bugs/K1240-repeated-creation-postpones-type-change.md) | A repeated `CREATE KEYSPACE IF NOT EXISTS` postpones an interrupted change of a type | fixed | `SchemaRaceTest.RepeatedCreationDoesNotPostponeAnInterruptedTypeChange` |
 | [K1250](bugs/K1250-accepted-loss-restores-system-records.md) | `repair --accept-loss` restores system records of an evicted copy | fixed | `EvictedCopySuppliesNoSystemRecords` in `tests/simulation/absent_replica_test.cc` |
 | [K1251](bugs/K1251-accepted-loss-restores-dropped-store.md) | `repair --accept-loss` restores rows of a dropped table | fixed | `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc` |
 | [K1252](bugs/K1252-evicted-source-outranks-eviction-on-old-peers.md) | An upgraded evicted replica votes again beside two peers of release 0.6 | fixed | `EvictedSourceNeverAnnouncesHolderThatOutranksEviction` in `tests/simulation/absent_replica_test.cc` |
@@ -706,3 +706,6 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1545](bugs/K1545-hot-counter-row-fails-other-tenants.md) | Increments of a wide, hot counter row fail other tenants' writes | fixed | `StoreBacklogTest.OriginsRefuseOnlyTheTableThatWritesMuch`, `AmplifiedWriteTest.EachIncrementOfAWriteCounts` |
 | [K1546](bugs/K1546-searches-share-one-queue.md) | One table's conflict searches delay other tenants' conditional writes | fixed | `ReadCostTest.ExportOfAnotherTablePassesABacklog` |
 | [K1547](bugs/K1547-unprepared-queries-are-paced.md) | A tenant's unprepared queries use up its write pacing | fixed | `AdmissionControlTest.ResultsOfUnpreparedQueriesAreNotPacedAsWrites` |
+| [F69](bugs/F69-restart-breaks-statement-of-recreated-table.md) | A restart breaks the prepared statements of a table that was once re-created | fixed | `PreparedIdTest.SurvivesTheRecreationOfItsTableButNotOfItsType` |
+| [F70](bugs/F70-copy-to-omits-ranges-of-stopped-node.md) | A restart makes `COPY TO` omit rows | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_export_is_complete_after_a_restart` |
+| [K1560](bugs/K1560-definition-copies-outlive-drops.md) | Definition copies and keyspace floors stay in all shards after a drop | fixed | `FenceCollectorTest` in `tests/unit/catalog/fence_collector_test.cc` |

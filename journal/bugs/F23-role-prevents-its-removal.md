@@ -26,5 +26,7 @@ instead of 200 ms. Among superusers, and among other roles, it stays 200 ms.
 
 ## What remains
 
-That tolerance needs format 6 ([K1227](K1227-backdating-misleads-previous-release.md)). A tester (a model) also showed that a superuser role which repeats
-a `REVOKE` from itself on 16 connections prevents its own demotion, since both statements have the high priority.
+That tolerance needs format 6 ([K1227](K1227-backdating-misleads-previous-release.md)). The tolerance stays 1.5 s, because the superuser's statement may wait for bcrypt and a lost revision.
+
+A superuser could also prevent its own demotion by repeating a `REVOKE` from itself. Its statements on itself now have a tenant's precedence
+(`FinalizedSchemaRaceTest.SuperuserCannotPreventItsDemotion`). Two superusers that repeat restrictions of each other can, by the code, still delay a third one's.

@@ -19,8 +19,8 @@ A listener gets every event or a gap, and a gap closes the connection, so that t
 only then. It reports a gap if that time is older than the retention, if its first renewal had no quorum, or if a replica has evicted events of that time.
 The gap is reported after the heal, when the driver can read the current schema.
 
-Sending `CREATED` events again, as after a grant, would leave dropped tables in the driver. Events are still volatile: one is lost if every replica that holds it restarts
-before a cut-off watch has asked for it.
+Sending `CREATED` events again, as after a grant, would leave dropped tables in the driver. Events are volatile, so a replica also reports for how long it has
+served the shard. A watch that was cut off for longer than a coordinator repeats an event reports a gap if that is less than its replay time. A replica of release 0.6 reports nothing.
 
 ## Cost
 

@@ -1,8 +1,8 @@
 # K1240: A repeated `CREATE KEYSPACE IF NOT EXISTS` postpones an interrupted change of a type
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model) of the fixes of F1 and F15
-- **Test:** none yet
+- **Test:** `SchemaRaceTest.RepeatedCreationDoesNotPostponeAnInterruptedTypeChange`
 
 ## Symptom
 
@@ -14,8 +14,8 @@ After the crash of the coordinator of a `DROP TYPE` or `ALTER TYPE`, one such cr
 
 ## Fix
 
-Not attempted. Proposed: finish an operation whose id has outlasted one check.
+A replica also finishes an operation, or pending steps, whose id is the same as at its previous check.
 
 ## Cost
 
-None yet.
+Beside such statements that takes two checks, up to 9 s at the second replica.

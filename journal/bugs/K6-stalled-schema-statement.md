@@ -40,6 +40,9 @@ therefore undo one that started up to 1.2 s later. No write that started over 20
 Two fixes were rejected on reasoning. Recording each one lets clients that repeat it refuse every drop from a remote region, which needs over 200 ms to decide its block.
 Treating the last addition as valid for 1 s refuses every such drop that directly follows a `CREATE`.
 
+A third design was examined for release 0.7, and not built: record each creation, and let it wait during a drop's write pause, as writes do. Thousands of clients that start
+with the same `CREATE IF NOT EXISTS` would then each wait for an agreement, and each revision of a keyspace restarts its tables' proposals.
+
 ## Cost
 
 `DROP IF EXISTS`, `GRANT` and `CREATE IF NOT EXISTS` without effect take a Paxos update instead of a read. A dropped name that

@@ -1,9 +1,8 @@
 # K631: A series of schema changes fails a concurrent write
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the cluster suite
-- **Test:** `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write`
-- **Known issue:** If a table is altered without a pause for over 7 s, a write to it from another region can get `WriteTimeout`. Pause between the statements of a long migration.
+- **Test:** `FinalizedSchemaRaceTest.SeriesOfAlterationsPausesForWrites`, `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write`
 
 ## Symptom
 
@@ -17,5 +16,19 @@ next one fences it again. This was not traced.
 
 ## Fix
 
-The limit is 32 repetitions, so a write outlasts a series until it is 7 s old; 24 of 24 runs passed. The known issue follows from that limit, and was not
-reproduced. A write that an added column does not affect should not need a repetition at all.
+The limit is 32 repetitions, so a write outlasts a series until it is 7 s old. And at every twelfth revision, an alteration waits until the previous one is 1 s old, which
+lets the late writes finish.
+
+| 15 s of `ALTER TABLE ADD` from east, eight writers in europe | Failed writes | Slowest write | Alterations |
+| --- | --- | --- | --- |
+| One client, without the pause | 5 of 208 | 7.3 s | 58 |
+| With it | 0 of 337 | 3.4 s | 48 |
+| Four clients, without | 6 of 115 | 7.2 s | 112 |
+| With it | 0 of 363 | 2.0 s | 75 |
+
+A write that an added column does not affect should need no repetition at all. That takes a second floor per table, with its own broadcast, and was not built.
+A pause at fixed times was rejected, since it would delay one in three of the statements that directly follow another.
+
+## Cost
+
+A series of alterations of one table is 17 to 33% slower (one run each, above).

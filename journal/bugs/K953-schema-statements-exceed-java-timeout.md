@@ -1,9 +1,8 @@
 # K953: Three schema statements exceed the Java driver's default timeout
 
-- **State:** open
+- **State:** fixed in the recommended settings
 - **Found by:** a migration through the Java driver at its defaults
-- **Test:** none, because it is a duration
-- **Known issue:** On the reference WAN, `ALTER TYPE ... ADD`, `DROP TABLE` and `DROP KEYSPACE` can exceed the Java driver's timeout of 2 s. Raise `basic.request.timeout` for migrations.
+- **Test:** `tests/integration/test_driver_tools.py::test_java_schema_change_outlasts_the_default_timeout`
 
 ## Symptom
 
@@ -17,4 +16,13 @@ these three takes [more round trips](../../CHANGELOG.md#slower) than in release 
 
 ## Fix
 
-None yet.
+[Fewer round trips](../schema-round-trips.md) bring every statement below the default on a healthy cluster: `ALTER TYPE` from europe, the slowest, took 1,961 ms at a load average of 133.
+Beside a failed replica a statement must wait 1.25 s for its lease, which no server change can fit into the driver's remaining second. The manual's `executeSchemaChange` sets a
+timeout of 20 s.
+
+Two ways to gain 80 ms for `ALTER TYPE` were rejected on reasoning. Storing the definition copy beside the check of the tables would let `recover` restore a refused field.
+Answering without a schema change result would skip the driver's wait, and leave its metadata stale.
+
+## Cost
+
+At the driver's defaults the margin in the farthest region stays thin.
