@@ -30,6 +30,7 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [Round trips of schema statements](schema-round-trips.md)
 - [USING TIMESTAMP: purging waits, and origins check nothing](explicit-timestamps.md)
 - [Attempts of writes with equal timestamps](tied-attempts.md)
+- [Checks that read an overwritten version](overwritten-versions.md)
 - [The order of one connection's writes](connection-order.md)
 - [Claims: a write with an uncertain arrival meets the requests of its interval](arrival-claims.md)
 - [Mutations that do not depend on their attempt](attempt-independent-mutations.md)

@@ -502,7 +502,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F3](bugs/F3-read-between-tied-writes.md) | A request between two writes with equal timestamps disables their check | fixed | `tests/regression/write_order/test_connection_order.py`, `simulation_cql_timestamp_seeds` |
 | [F4](bugs/F4-stamped-delete-loses-to-unstamped-insert.md) | A write with a timestamp loses to its connection's earlier write without one | fixed | `tests/regression/write_order/test_connection_order.py`, `simulation_cql_timestamp_seeds` |
 | [F5](bugs/F5-update-by-index-shifts-after-expiry.md) | One update by index overwrites two elements if another expires between its attempts | fixed | `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterExpiry`, `RepeatedUpdateByIndexSparesElementAfterOwnExpiry` and `LateUpdateByIndexIsRefusedOnlyIfExpiryShiftsIt` |
-| [F6](bugs/F6-update-by-index-shifts-after-backdated-write.md) | One update by index overwrites two elements after a write USING TIMESTAMP | partly fixed | `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend`, `BackdatedDeletionTest` |
+| [F6](bugs/F6-update-by-index-shifts-after-backdated-write.md) | One update by index overwrites two elements after a write USING TIMESTAMP | fixed | `DelayedStatementTest.RepeatedUpdateByIndexSparesElementAfterBackdatedPrepend`, `BackdatedDeletionTest` |
 | [F7](bugs/F7-delayed-attempt-gets-later-default-ttl.md) | An acknowledged row expires, because a delayed attempt gets a later default TTL | fixed | `DelayedStatementTest.RepeatedWriteDoesNotGetLaterDefaultTtl` |
 | [F8](bugs/F8-conditional-write-undoes-list-removal.md) | A delayed conditional write undoes a later removal from a list | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterRemoval`, `ConditionalAssignmentDoesNotUndoLaterDeletionByIndex` |
 | [F9](bugs/F9-paused-node-dates-unstamped-write-late.md) | A write without a timestamp is dated by a later request's arrival | fixed | `tests/regression/write_order/test_connection_order.py`, `ConnectionOrderTest.OnlyUnstampedRequestHasUncertainArrival` |
@@ -563,7 +563,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1122](bugs/K1122-attempts-with-equal-timestamps-alternate.md) | Late attempts of two calls with one timestamp can alternate | fixed | `tests/regression/write_order/test_connection_order.py::test_late_attempt_does_not_undo_late_write_with_its_timestamp` |
 | [K1123](bugs/K1123-explicit-timestamp-loses-to-own-write.md) | A lagging client's `USING TIMESTAMP` loses to its own acknowledged write | fixed | `tests/regression/write_order/test_connection_order.py::test_explicit_timestamp_after_acknowledgement_wins_with_lagging_clock` |
 | [K1140](bugs/K1140-updates-by-index-commute-across-expiry.md) | An update by index misses a lower one that changes an expiry | fixed | `DelayedStatementTest.UpdateByIndexSeesLowerOneThatRemovesExpiry` |
-| [K1141](bugs/K1141-rows-of-arrival-miss-lower-write.md) | An overtaken conditional write is refuted by rows that lack a lower write | open | `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`; `RowsOfArrivalDoNotRefuteWithoutLowerDeletion` is an expected failure |
+| [K1141](bugs/K1141-rows-of-arrival-miss-lower-write.md) | An overtaken conditional write is refuted by rows that lack a lower write | partly fixed | `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`, `RowsOfArrivalDoNotRefuteWithoutLowerDeletion`; `RowsOfArrivalDoNotRefuteWithoutLowerWriteOfIsolatedNode` is an expected failure |
 | [K1142](bugs/K1142-append-passes-barrier-with-tied-edit.md) | A delayed append with the timestamp of a removal undoes a later removal | fixed | `DelayedStatementTest.AppendWithTimestampOfRemovalDoesNotUndoLaterRemoval` |
 | [K1143](bugs/K1143-refused-statement-has-batch-write-type.md) | A statement that is refused before it is sent has the write type UNLOGGED_BATCH | fixed | `DelayedStatementTest.RefusedListEditHasWriteTypeSimple` |
 | [K1160](bugs/K1160-recovery-keeps-evicted-copy-behind-claim.md) | `recover` keeps an evicted copy as current | fixed | `RecoveryKeepsNoEvictedCopyBehindClaimOfMove` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
@@ -619,7 +619,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1301](bugs/K1301-first-unstamped-burst-is-refused.md) | An idle node refuses a connection's first pipelined write without a timestamp | fixed | None: the length of a sleep cannot be tested without timing. |
 | [K1302](bugs/K1302-closing-redates-unstamped-write.md) | A write without a timestamp is dated by the closing of its connection | fixed | `tests/regression/write_order/test_uncertain_arrival.py` |
 | [K1303](bugs/K1303-conditional-append-undoes-conditional-removal.md) | A delayed conditional append undoes a later conditional removal | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterConditionalRemoval` |
-| [K1304](bugs/K1304-attempt-during-alteration-gets-new-ttl.md) | A delayed attempt of a write that overlapped `ALTER TABLE` gets the new default TTL | fixed | `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts` |
+| [K1304](bugs/K1304-attempt-during-alteration-gets-new-ttl.md) | A delayed attempt of a write that overlapped `ALTER TABLE` gets the new default TTL | partly fixed | `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts`; `DelayedStatementTest.AttemptOfIsolatedNodeKeepsAcknowledgedDefaultTtl` is an expected failure |
 | [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | open | `DelayedStatementTest.PipelinedUpdatesByIndexNearExpirySucceed` |
 | [K1320](bugs/K1320-drop-during-round-hides-expired-history.md) | A `DROP KEYSPACE` during a round hides expired history | fixed | `ArchiverTest.DropDuringARoundDoesNotHideExpiredHistory` |
 | [K1321](bugs/K1321-oldest-wall-offset-covers-earlier-times.md) | `restore --at` applies the oldest remembered wall offset to all earlier times | partly fixed | `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous` |
@@ -709,3 +709,6 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F69](bugs/F69-restart-breaks-statement-of-recreated-table.md) | A restart breaks the prepared statements of a table that was once re-created | fixed | `PreparedIdTest.SurvivesTheRecreationOfItsTableButNotOfItsType` |
 | [F70](bugs/F70-copy-to-omits-ranges-of-stopped-node.md) | A restart makes `COPY TO` omit rows | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_export_is_complete_after_a_restart` |
 | [K1560](bugs/K1560-definition-copies-outlive-drops.md) | Definition copies and keyspace floors stay in all shards after a drop | fixed | `FenceCollectorTest` in `tests/unit/catalog/fence_collector_test.cc` |
+| [K1640](bugs/K1640-ballot-hides-later-write.md) | A conditional write undoes a later plain write that another conditional write has overwritten | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterWriteThatBallotHides`, `WriteConflictTest.ReportsPlainWritesThatConditionalWriteOverwrites`, `simulate --scenario cql --with conditions,equal_deletions` |
+| [K1641](bugs/K1641-reversed-retries-undo-tied-write.md) | Retries in reverse order undo an acknowledged write with their timestamp | fixed | `DelayedStatementTest.ReversedRetriesDoNotUndoWriteWithTheirTimestamp` |
+| [K1642](bugs/K1642-waiting-attempt-gets-new-default-ttl.md) | A timely attempt that waits for `ALTER TABLE` gives an acknowledged value the new default TTL | fixed | `DelayedStatementTest.AttemptBehindAlterationKeepsFirstDefaultTtl`, `AttemptWithExplicitTimestampKeepsFirstDefaultTtl` |
