@@ -18,6 +18,16 @@ namespace {
 // No node accepts a write of this age.
 constexpr Duration kRetryExclusionAge = clock::kMaxWriteAge + 2 * clock::kMaxTimelyAge;
 
+const UseKeyspace* find_use_statement(const CompiledStatement& statement) {
+  return std::get_if<UseKeyspace>(statement.schema_statement.get());
+}
+
+bool is_transient_error(const absl::Status& error) {
+  using enum ErrorCode;
+  return absl::c_linear_search(std::array{kUnavailable, kOverloaded, kIsBootstrapping, kWriteTimeout, kReadTimeout},
+                               get_error_code(error));
+}
+
 }  // namespace
 
 ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const FrameHeader& header,
@@ -65,6 +75,7 @@ void ClientRequest::run_in_order(Stage stage, Task step) {
   if (!is_blocked(stage)) [[likely]] {
     return step();
   }
+  begin_sequencer_wait();
   retain_body();
   client->sequencer.try_start_stage(sequence_id_, stage, bind_to_step([this, stage, step = std::move(step)]() mutable {
                                       run_in_order(stage, std::move(step));
@@ -78,9 +89,15 @@ bool ClientRequest::is_blocked(Stage stage) const {
 bool ClientRequest::try_start_list_accesses(const ListAccesses& accesses, Task retry) {
   RequestSequencer& sequencer = client->sequencer;
   sequencer.set_accesses(sequence_id_, accesses);
-  return sequencer.try_start_stage(sequence_id_, Stage::kCellAccess, retry ? bind_to_step(std::move(retry)) : nullptr,
-                                   accesses);
+  const bool may_wait = retry != nullptr;
+  const bool has_started = sequencer.try_start_stage(sequence_id_, Stage::kCellAccess,
+                                                     may_wait ? bind_to_step(std::move(retry)) : nullptr, accesses);
+  if (!has_started && may_wait) begin_sequencer_wait();
+  return has_started;
 }
+
+// The earlier request may still be in another tenant's queue, behind a write that needs the window.
+void ClientRequest::begin_sequencer_wait() { client->loop.admission.release_write_window(*this); }
 
 void ClientRequest::mark_write_submitted(ListAccess::Kind kind) {
   client->sequencer.set_access_kind(sequence_id_, kind);
@@ -269,9 +286,14 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   if (write_id_ != 0) client->unanswered_writes.remove_write(write_id_);
   RequestSequencer::Result result;
   if (statement != nullptr && statement->schema_statement != nullptr) {
-    const auto* use = std::get_if<UseKeyspace>(statement->schema_statement.get());
+    const UseKeyspace* use = find_use_statement(*statement);
     if (use != nullptr && status.ok()) result.keyspace = use->keyspace;
     result.object_exists = status.ok() || get_error_code(status) == ErrorCode::kAlreadyExists;
+  }
+  // The client may already have sent requests for the new keyspace, which must not run in the previous one.
+  if (!status.ok() && is_transient_error(status) &&
+      (statement != nullptr ? find_use_statement(*statement) != nullptr : is_use_frame(*client, opcode, get_body()))) {
+    result.keyspace.emplace();
   }
   has_footprint_ = true;
   client->sequencer.remove_request(sequence_id_, result);

@@ -65,8 +65,10 @@ bool shed_statement(ClientState& client, const FrameHeader& header, std::string_
     return true;
   }
   const bool is_late = client.stamper.is_probably_late(timestamp_micros, client.arrival_time);
-  if (!scheduler.shed_request(*tenant, &client, is_late, is_retry) || is_topology_query(header.opcode, body))
+  if (!scheduler.shed_request(*tenant, &client, is_late, is_retry) || is_topology_query(header.opcode, body) ||
+      is_use_frame(client, header.opcode, body)) {
     return false;
+  }
   static const std::string kFrame = [] {
     std::string frame;
     const size_t frame_offset = begin_frame(frame, 0, Opcode::kError, 0);

@@ -65,6 +65,18 @@ bool is_write_frame(ClientState& client, Opcode opcode, std::string_view body) {
   return statement != nullptr && (*statement)->dml != nullptr && !(*statement)->dml->is_select();
 }
 
+bool is_use_frame(ClientState& client, Opcode opcode, std::string_view body) {
+  Footprint footprint;
+  if (opcode == Opcode::kQuery) {
+    footprint.add_unparsed_statement(peek_query_text(body));
+  } else if (opcode == Opcode::kExecute) {
+    const std::optional<PreparedId> id = decode_prepared_id(peek_prepared_id(body));
+    const CompiledPointer* statement = id ? find_prepared_statement(client, *id) : nullptr;
+    if (statement != nullptr && (*statement)->dml == nullptr) footprint.add_statement(**statement);
+  }
+  return footprint.selects_keyspace;
+}
+
 bool is_topology_query(Opcode opcode, std::string_view body) {
   if (opcode != Opcode::kQuery) return false;
   // A write to that keyspace is refused, and a batch that begins with one is refused whole.

@@ -14,6 +14,9 @@ const std::shared_ptr<Tenant>& preview_tenant(ClientState& client, Opcode opcode
 // Whether the statement frame is known to be a batch, INSERT, UPDATE or DELETE.
 bool is_write_frame(ClientState& client, Opcode opcode, std::string_view body);
 
+// Whether the statement frame is known to be a USE.
+bool is_use_frame(ClientState& client, Opcode opcode, std::string_view body);
+
 // Whether the frame is a query of the keyspace `system`, which describes the nodes. A driver sends such a query beside
 // its application's requests, and closes the connection if it fails. So no stall or backlog refuses it.
 bool is_topology_query(Opcode opcode, std::string_view body);

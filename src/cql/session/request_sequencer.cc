@@ -114,6 +114,7 @@ RequestSequencer::RequestId RequestSequencer::add_request() {
   const auto request = requests_.emplace(requests_.end());
   request->index = next_index_++;
   request->context.keyspace = keyspace_;
+  request->use_index = use_index_;
   return request;
 }
 
@@ -257,10 +258,17 @@ void RequestSequencer::remove_request(RequestId request_id, const Result& result
   if (request.barrier_key) barriers_.erase({*request.barrier_key, request.index});
   const SchemaAccess* change = request.footprint.schema_access.get();
   const bool is_truncation = change != nullptr && change->action == kTruncate;
-  if (result.keyspace) keyspace_ = std::make_shared<const std::string>(*result.keyspace);
   if (result.keyspace || is_truncation) {
+    const auto keyspace = result.keyspace ? std::make_shared<const std::string>(*result.keyspace) : nullptr;
+    // A USE can be refused before an earlier one is answered.
+    const auto select_keyspace = [&](std::shared_ptr<const std::string>& current_keyspace, uint64_t& use_index) {
+      if (keyspace == nullptr || request.index < use_index) return;
+      current_keyspace = keyspace;
+      use_index = request.index;
+    };
+    select_keyspace(keyspace_, use_index_);
     for (auto later = std::next(request_id); later != requests_.end(); ++later) {
-      if (result.keyspace) later->context.keyspace = keyspace_;
+      select_keyspace(later->context.keyspace, later->use_index);
       later->context.follows_truncation |= is_truncation;
     }
   }

@@ -50,7 +50,7 @@ class RequestSequencer {
 
   // What a request leaves for the later ones.
   struct Result {
-    std::optional<std::string> keyspace;  // Of a successful USE.
+    std::optional<std::string> keyspace;  // Of a successful USE. Empty after one that a fault or overload failed.
     bool object_exists = false;           // A creation has succeeded, or has found its object.
   };
 
@@ -91,7 +91,8 @@ class RequestSequencer {
     [[nodiscard]] bool is_refuted() const;
     [[nodiscard]] std::optional<int64_t> compute_barrier_key() const;
 
-    uint64_t index = 0;  // In the order of arrival.
+    uint64_t index = 0;      // In the order of arrival.
+    uint64_t use_index = 0;  // Of the USE that context.keyspace is from.
     Footprint footprint;
     std::optional<ListAccesses> accesses;  // Absent until the write has been evaluated.
     Context context;
@@ -115,6 +116,7 @@ class RequestSequencer {
   // The objects that creations have found to exist, since the last drop and the last time without a change.
   absl::flat_hash_set<size_t> existing_objects_;
   std::shared_ptr<const std::string> keyspace_ = std::make_shared<const std::string>();
+  uint64_t use_index_ = 0;  // Of the USE that keyspace_ is from.
   uint64_t next_index_ = 0;
 };
 

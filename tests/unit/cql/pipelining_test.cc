@@ -70,7 +70,6 @@ class PipeliningTest : public testing::Test, public SessionHarness {
     return decode_number<int64_t>(body.substr(body.size() - sizeof(int64_t)));
   }
 
- private:
   std::unique_ptr<Session> session_ = open_session();
 };
 
@@ -92,6 +91,55 @@ TEST_F(PipeliningTest, EveryKindOfRequestFollowsASlowUse) {
                     make_preparation("INSERT INTO items (id) VALUES (3)"), make_query("USE heavy")});
   run_pipeline({make_execution(frames.at(3)), make_query("INSERT INTO items (id) VALUES (4)")});
   EXPECT_EQ(count_rows("light.items"), 3);
+  EXPECT_EQ(count_rows("heavy.items"), 1);
+}
+
+// K1605. The second case has an earlier USE that is answered after the refusal.
+TEST_F(PipeliningTest, WriteBehindRefusedUseEntersNoOtherKeyspace) {
+  const auto send_query = [this](StreamId stream_id, std::string_view text, Admission admission = Admission::kAccept) {
+    session_->receive_bytes(encode_request(stream_id, Opcode::kQuery, encode_query_body(text)), admission);
+  };
+  for (const bool has_pending_use : {false, true}) {
+    run_pipeline({make_query("USE heavy")});
+    if (has_pending_use) send_query(0, pad_text("USE heavy"));
+    send_query(1, "USE light", Admission::kRefuseLater);
+    send_query(2, "INSERT INTO items (id) VALUES (1)");
+    cluster.run_for(2s);
+    std::vector<TestFrame> frames = await_frames(*session_);
+    std::ranges::sort(frames, {}, &TestFrame::stream_id);
+    ASSERT_EQ(frames.size(), has_pending_use ? 3 : 2);
+    EXPECT_THAT(frames.back().body, HasSubstr("No keyspace has been specified"));
+    EXPECT_EQ(count_rows("heavy.items"), 0) << "has_pending_use=" << has_pending_use;
+  }
+  run_pipeline({make_query("USE light"), make_query("INSERT INTO items (id) VALUES (1)")});
+  EXPECT_EQ(count_rows("light.items"), 1);
+}
+
+// K1604. The request that they wait for could itself be queued behind the other write.
+TEST_F(PipeliningTest, WritesThatWaitForAnEarlierRequestHoldNoWriteWindow) {
+  constexpr StreamId kWriteCount = 8000;
+  computation_delay = 3s;
+  database.holds_writes = true;
+  session_->receive_bytes(encode_request(0, Opcode::kQuery, encode_query_body(pad_text("USE heavy"))));
+  const std::string body =
+      encode_query_body(fmt::format("INSERT INTO heavy.items (id, name) VALUES (1, '{}')", std::string(900, 'x')));
+  for (StreamId stream_id = 1; stream_id <= kWriteCount; ++stream_id)
+    session_->receive_bytes(encode_request(stream_id, Opcode::kQuery, body));
+  cluster.run_for(500ms);
+  const std::unique_ptr<Session> other_session = open_session();
+  other_session->receive_bytes(encode_request(0, Opcode::kQuery, body));
+  cluster.run_for(500ms);
+  EXPECT_EQ(database.held_writes.size(), 1);
+  database.holds_writes = false;
+  for (auto& on_done : std::exchange(database.held_writes, {})) on_done({replication::Outcome::kSuccess});
+  EXPECT_EQ(await_frames(*session_).size(), kWriteCount + 1);
+  EXPECT_EQ(await_frames(*other_session).size(), 1);
+}
+
+TEST_F(PipeliningTest, InvalidUseKeepsTheKeyspace) {
+  run_pipeline({make_query("USE heavy")});
+  EXPECT_EQ(run_request(*session_, Opcode::kQuery, encode_query_body("USE missing")).opcode, Opcode::kError);
+  run_pipeline({make_query("INSERT INTO items (id) VALUES (1)")});
   EXPECT_EQ(count_rows("heavy.items"), 1);
 }
 
