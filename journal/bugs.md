@@ -17,7 +17,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K10](bugs/K10-ledger-misses-logged-keys.md) | The last copy of six keys is missing in an accident seed | refuted | `KeyLedgerTest.RecoveryAppliesKeyThatOnlyTheSurvivorsLogHolds` in `tests/simulation/key_ledger_test.cc` |
 | [K11](bugs/K11-stale-before-finalization.md) | Schemas and LOCAL_QUORUM reads are stale before finalization | fixed | `tests/regression/upgrade/test_unfinalized_guarantees.py` |
 | [K12](bugs/K12-accidents-beside-old-release.md) | Beside 0.3, log damage makes replicas diverge and a foreign directory discards healthy disks | fixed | `tests/fault/test_foreign_directories.py`, `tests/upgrade/test_old_formats.py`, `tests/regression/upgrade/test_accidents_beside_old_release.py` |
-| [K13](bugs/K13-cold-start-clocks-ahead.md) | A cold start with wall clocks ahead expires rows | fixed | `tests/regression/time_servers/test_clock_faults.py::test_cold_start_with_wall_clocks_ahead_expires_no_row`, `StartTimeTest` |
+| [K13](bugs/K13-cold-start-clocks-ahead.md) | A cold start with wall clocks ahead expires rows | partly fixed | `tests/regression/time_servers/test_clock_faults.py::test_cold_start_with_wall_clocks_ahead_expires_no_row`, `StartTimeTest` |
 | [K14](bugs/K14-hardware-clock-stop.md) | After a short stop of a hardware clock, acknowledged deletes lose | fixed | `tests/regression/time_servers/test_clock_faults.py::test_delete_wins_after_a_short_stop_of_the_hardware_clock` |
 | [K15](bugs/K15-replaced-replica-floor-lease.md) | A replaced replica might renew a peer's floor lease | refuted | `tests/regression/reads/test_replaced_replica_floor_lease.py` |
 | [K16](bugs/K16-forgotten-vote.md) | A forgotten Paxos vote completes a quorum | fixed | `ForgottenVoteTest.OldDiskRegainsVoteWhoseQuorumCompletesAfterItsRestart` in `tests/simulation/disk_evidence_test.cc` |
@@ -443,7 +443,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K631](bugs/K631-series-of-changes-fails-write.md) | A series of schema changes fails a concurrent write | fixed | `FinalizedSchemaRaceTest.SeriesOfAlterationsPausesForWrites`, `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write` |
 | [K640](bugs/K640-superseded-write-missed-by-condition.md) | A late write is acknowledged although a conditional write has missed it | fixed | `tests/regression/conditional_writes/test_superseded_write.py`, `WriteConflictTest.ConditionalWriteIsNoSuccessor` |
 | [K760](bugs/K760-superseded-write-skips-lease.md) | A superseded write is acknowledged while the home replica still serves the old value | fixed | `LateWriteTest.SupersededWriteOutlastsLeaseOfHomeReplica` |
-| [K660](bugs/K660-falling-constant-widens-removal.md) | A falling constant doubles the tolerance of `TRUNCATE` | fixed | `tests/unit/cql/statement_order_test.cc` |
+| [K660](bugs/K660-falling-constant-widens-removal.md) | A falling constant doubles the tolerance of `TRUNCATE` | partly fixed | `tests/unit/cql/statement_order_test.cc` |
 | [K632](bugs/K632-recover-misses-started-node.md) | `recover` counts a node that has just started as absent | fixed | `tests/regression/recovery/test_admin_endpoint_during_start.py` |
 | [K761](bugs/K761-superseded-write-skips-read-floor.md) | A node acknowledges a superseded write, and then returns the older value | fixed | `LateWriteTest.SupersededWriteRaisesReadFloorAboveItsSuccessor` |
 | [K700](bugs/K700-stalled-attempt-hides-acknowledged-write.md) | A stalled attempt hides its acknowledged call from a late write | fixed | `LateWriteTest.StalledAttemptOfAnAcknowledgedCallIsNoSuccessor` in `tests/simulation/late_write_test.cc` |
@@ -712,3 +712,5 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1640](bugs/K1640-ballot-hides-later-write.md) | A conditional write undoes a later plain write that another conditional write has overwritten | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterWriteThatBallotHides`, `WriteConflictTest.ReportsPlainWritesThatConditionalWriteOverwrites`, `simulate --scenario cql --with conditions,equal_deletions` |
 | [K1641](bugs/K1641-reversed-retries-undo-tied-write.md) | Retries in reverse order undo an acknowledged write with their timestamp | fixed | `DelayedStatementTest.ReversedRetriesDoNotUndoWriteWithTheirTimestamp` |
 | [K1642](bugs/K1642-waiting-attempt-gets-new-default-ttl.md) | A timely attempt that waits for `ALTER TABLE` gives an acknowledged value the new default TTL | fixed | `DelayedStatementTest.AttemptBehindAlterationKeepsFirstDefaultTtl`, `AttemptWithExplicitTimestampKeepsFirstDefaultTtl` |
+| [K1604](bugs/K1604-waiting-writes-hold-the-window.md) | Pipelined requests deadlock for 7 s on an idle node | fixed | `PipeliningTest.WritesThatWaitForAnEarlierRequestHoldNoWriteWindow` |
+| [K1605](bugs/K1605-write-behind-refused-use.md) | A write behind a refused `USE` enters the previous keyspace | fixed | `PipeliningTest.WriteBehindRefusedUseEntersNoOtherKeyspace` |

@@ -123,5 +123,5 @@ Three rare reports are documented behavior that the model lacks. They are left, 
 | 820006442 | In format 4, after power losses beside a stepped wall clock, a correct client still gets `Unavailable` as 43 ms ahead, 120 s after the faults | The product; it resembles K421. Not diagnosed. |
 | 821000556 | `USING TIMESTAMP` with a value 52 ms in the past is refused as in the future | The model. The cluster time was 168 ms behind after power losses, and values are documented to be on the cluster time. |
 | 820008326 | Two partitions are undecided | The search. The seed passes with a limit of 20 million steps. |
-| 820002416 | Two counter partitions with nine overlapping or consecutive truncations are undecided | The search, which did not end in 10 minutes with that limit. Read by hand, both histories are permitted. |
-| 821001039 | The workload ends, but the check does not within 7 minutes | One stack sample was in `list_views`. The history remains unchecked. |
+| 820002416 | Two counter partitions with nine overlapping or consecutive truncations are undecided | The search, which did not end in 10 minutes with that limit. A [pruned search](fault-test-review.md#unexplained-seeds-and-reports) explains both. |
+| 821001039 | The workload ends, but the check does not within 7 minutes | The search. With [another first order](fault-test-review.md#unexplained-seeds-and-reports), it explains every partition. |

@@ -302,7 +302,7 @@ A run of random seeds found one violation that concerns none of these rows. In `
 a client whose clock is 1.9 s behind writes a cell with a TTL of 1 s after an outage. A read returns it 1.5 s after
 the expiry that its timestamp gives. After a power loss of all nodes, with one wall clock 28 s behind, the cluster time had resumed 2.18 s behind the true time, as a replay
 with a print of both showed. So that client's clock was 0.24 s ahead of the cluster time, and the cell had lived for 0.4 s of it. [Expiry follows the cluster time](../docs/clock.md),
-whereas `Promises::may_be_live` compares true times and allows no such lag. The model is unchanged, so another seed can fail in this way. This one has had another history since.
+whereas `Promises::may_be_live` compares true times and allows no such lag. This seed has had another history since. The model [now allows that lag](#the-remaining-weak-checks-of-release-06).
 
 ### Tests of the speed work
 
@@ -323,6 +323,65 @@ That second model also read the two files that changed from `d38455e2` to `975f0
 | --- | --- |
 | `WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim` | **As strict for K1460, but it covers another schedule.** The second node's pause starts 200 ms later and ends at the same time, 900 ms. The blocked link, both writes, the second's wait of 700 ms and the predicate are unchanged, and as a strict expected failure it must still show the lost write. By its comment, the longer pause makes the write reserve its cells, and a reservation now meets the claim. No test asserts that the old schedule is now right; it should be added as a passing case. |
 | The rest of `delayed_statement_test.cc`, and `claim_table_test.cc` | Additions only, and each can fail: the loops that skip refused writes require 11 and 8 acknowledgements. `IndexFindsEveryConflict` compares with `ConflictDetector`, so it checks the index and not the rules of conflict. |
+
+### The remaining weak checks of release 0.6
+
+A model that wrote none of these checks made the changes. They have had no second reader. The `cql` simulation now takes its tolerances from `FaultHistory`,
+which records what was injected. No draw changed, so every seed kept its history.
+
+| Check | Outcome |
+| --- | --- |
+| The lag of the cluster time in δ | **Restored.** The measured lag counts up to 120 ms, plus what a cold start explains: the injected error of a wall clock, only after crashes of two time servers, and at most the time since the first. Reporting a higher measurement as a violation failed 2 of 1,500 seeds, by 2 and 16 ms; it includes a node's uncertainty, so it is only capped. |
+| `may_be_live` after a power loss | **Corrected** by the same injected bound. Seed 10017614 was not replayed. |
+| Any fault excused any transient failure | **Narrowed.** A connection's fault excuses only its own calls. A fault of one node excuses the calls that it coordinates, and the refusal of a contended write. A move or a step of a wall clock excuses nothing. In 1,500 seeds with faults, 13,184 calls ran beside one impaired node, and none failed unexplained. **Once two nodes have had a fault, every transient failure is still excused** until convergence. |
+| Old schemas in local reads | **Narrowed** to a fault in the reader's region, or of two nodes. |
+| TTLs 450 ms off | **Narrowed** to the time after a node's fault. The figure itself is unchanged. |
+| One undecided partition per run | **Not restored.** It occurred in 1 of 76,872 partitions, so without it CI would fail by the search's limit after about a quarter of all changes of the schedules. |
+| A write with a slow clock is ordered at its arrival | **Narrowed** to one that a later write replaces. Without any exemption, 1 of 1,800 seeds failed, with such a write. |
+| Decreasing timestamps on one connection | Kept, as documented. Without it, a repeated call behind a later `DELETE` is reported, which is the known issue of equal calls. |
+| An index edit after a prepend; a condition that misses a replaced write | Kept. Each permits only histories with the same data. Neither was needed in those 1,800 seeds. |
+| A refuted condition has no position | Kept, for the open bug [L15](bugs/L15-refutation-shows-writes-out-of-order.md). |
+| The burst on one row | **Replaced** in virtual time: beside a pause of 1.2 to 2.2 s, only the paused node's writes may fail, and the final value is exact. The cluster test is unchanged. |
+| Roll tests | **Restored**: no append may go unanswered. The exemption for 0.5 had passed to 0.6, which lacks that bug. Three runs of both tests passed. The load generator resends nothing, so its limit of 1% remains, for a drain's errors and late writes only. |
+| An abort counts as a caught bug | **Stricter**: the seed must also pass without the planted bug. One planted bug was run with this. |
+| The index of bugs | Its states equal those of the files, apart from reverted features and one wording. K13 and K660 have known issues, and are now "partly fixed". |
+| P6 after stops of all clocks (`driver`) | **Not restored.** In 1,000 seeds the waiver hid three lost writes. Two followed stops of all time servers. Seed 999 had a completed stop of only one, and was not traced. All are beyond the assumptions. |
+| δ of the black-box test; damage on two replicas beside faults | **Not restored.** Each would fail by chance while [K295](bugs/K295-delete-of-lagging-client-is-undone.md) and [K9](bugs/K9-blocked-repair.md) are open. The first takes its lag from the injected error. |
+| Cluster tests that became tests in process | **Not restored.** K30, K219, K284 and K285 are not wholly fixed. K304 has its cluster test again. That of K123 depends on the machine's spare CPU time. |
+| Recovery: a merge or an export; the ledger of `accident` | **Not restored**, for the reasons under [Outcomes](#outcomes). `PacedRecoveryTest` and `LateIntentTest` cover K241 and K41. |
+
+These runs found [K1603](bugs/K1603-index-definitions-erase-floor.md) and [K1604](bugs/K1604-waiting-writes-hold-the-window.md), both by checks that existed before, and a trace showed [K1605](bugs/K1605-write-behind-refused-use.md).
+
+### Unexplained seeds and reports
+
+Each seed was replayed on a build of its own commit.
+
+| Report | Diagnosis |
+| --- | --- |
+| `cql` 7702293 on `742ef93`, a possible lost write | **A real loss, fixed as [K700](bugs/K700-stalled-attempt-hides-acknowledged-write.md).** The late `DELETE` took two stalled attempts of acknowledged updates for successors. With that clause disabled for this write, it is refused and the seed passes. |
+| `cql` 820002416 on `6ce7a9e4` | **Right.** A search that skips reorderings of adjacent commuting writes, with a higher limit, explains all 54 partitions. That pruning is not in the model, because it cannot prove a violation. |
+| `cql` 821001039 on `6ce7a9e4` | **Right.** An unanswered `INSERT` without a timestamp took effect after over 5 s, and after several truncations, which is K63. The search tried it first, and then the orders of 14 other writes. If it tries that write last, the seed passes. |
+| `cql` 700842 on `aeefa83`: a `SERIAL` read is 8 s old | **The refusal is right.** At round trips of about 240 ms, its table was under overlapping truncations for 8 s, and the resend followed the `PREPARE` at their end. |
+| `cql` 5210 on `aeefa83`: `Unauthorized` 1.2 s after a `GRANT` | The message is that of the check that K702 has fixed, which refused from the cache without a strong read. The seed was not run with that fix. |
+| The burst's lost CI output; the round without a row in `test_visible_writes.py` | **Not diagnosed.** No log remains. |
+| An orphaned store in `damage` seed 250 or 297; the reports beside release 0.3 | **Not diagnosed.** The build is not identified, and this release does not run beside 0.3. CI runs both seeds. |
+| The other refusals, and the slower catch-up, of [the untested leads](untested-leads.md) | Not examined. |
+
+### A second reading of the later changes
+
+The same model read the last two changes of `test_uncertain_arrival.py` before `fe2f3d2a`, and every changed line of an existing test from there to `ac3fe956`. It skipped added cases, and ran none for this.
+
+| Test | Verdict |
+| --- | --- |
+| `test_bulk_load_of_several_connections_succeeds` | **Weaker** than before `18277076`: nine trials may be shed, and nothing shows that a stall caused it. The second change closes the other gap: a needless refusal fails beside shed writes too. |
+| `test_insert_does_not_undo_later_delete_that_waited_too` | Stricter. Every acknowledged `DELETE` is still checked, and so is a refused one. |
+| `ReplicaClocksExposeSuspendedMachine` | Stricter. The original case is unchanged. The planted bug now runs without hardware times, and has its own control. |
+| `relayed_samples_test.cc` | Stricter. It runs the real synchronizer instead of a copy of its filter, permits a fall of 2 ms, and has a control. It checks the fall of the bound, no longer its distance from the true time. |
+| `driver_scenario.cc`: `may_refuse_write` | **Weaker**: a conflict excuses a refusal from a lag of 28 ms instead of 48 ms. That matches the documented timely age of 30 ms. |
+| `test_dropped_store_entries.py`, deleted | **Weaker.** Its successors run in process, and the simulation starts the collection itself and tolerates a sixteenth of the entries. This reading found no test that a real node frees them. |
+| `RetryGateTest` | Another schedule: the refusals now need a queue in the coordinator, and the former schedule requires success (K1541). |
+| `PendingIntentOfPresentOriginHoldsClosedTimestamps` | As strict for the new seal of a stalled origin: 22 s instead of 35 s, with a direct assertion, and a further test of the longer stall. |
+| `test_delete_beats_insert_with_the_same_timestamp`; the removed marks of open bugs; the others | As strict or stricter. |
 
 ### Promises of release 0.7
 

@@ -26,8 +26,6 @@ Model testers and the authors of fixes saw or read these. None has been confirme
 | With a version lead of 150 ms and one node down, a conditional insert just after its table's re-creation timed out. | Seen three times |
 | Eight concurrent `ALTER TYPE` statements in one keyspace take up to 9.8 s, near the Python driver's timeout; 8.2 s before K337. | A few runs |
 | `--discard-exported` stopped with "changed meanwhile; run the command again" during rebalancing. | Seen once |
-| A `SERIAL` read is refused as over 7 s old (`cql` seed 700842 on `aeefa83`); probably an error of the model. | Two seeds |
-| An unexpected `Unauthorized` (`cql` seed 5210, `--without list_edits,pipelining`, before `5354424`). | One seed |
 | `test_prepared_write_with_large_constant_spares_other_tenants` gets "The node was stalled" on three busy cores. | 3 of 6 runs, against 0 of 6 on `414bbb8` |
 
 ## Tests that failed at load averages of 150 to 260 on 32 cores

@@ -1,6 +1,6 @@
 # K13: A cold start with wall clocks ahead expires rows
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of the known issues
 - **Test:** `tests/regression/time_servers/test_clock_faults.py::test_cold_start_with_wall_clocks_ahead_expires_no_row`, `StartTimeTest`
 

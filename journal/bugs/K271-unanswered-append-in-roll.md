@@ -37,4 +37,4 @@ replica runs 0.6.
 Between two nodes of 0.5, no later release can help. The coordinator ends its call only on a reply with the call's id, which dies with the stopped process,
 and 0.5 has no request that makes a replica refuse new searches before it exits. [The upgrade guide](../../docs/upgrade.md#upgrade) names the fault.
 
-The two roll tests send client timestamps throughout. They permit one unanswered append per writer, and only at a coordinator that has yet to be upgraded.
+The two roll tests send client timestamps throughout. Beside 0.5 they permitted one unanswered append per writer; beside 0.6 they permit none.

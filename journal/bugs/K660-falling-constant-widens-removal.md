@@ -1,6 +1,6 @@
 # K660: A falling constant doubles the tolerance of TRUNCATE
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** the CQL simulation, seed 7705203 of `742ef93`
 - **Test:** `tests/unit/cql/statement_order_test.cc`
 
