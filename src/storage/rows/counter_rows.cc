@@ -149,7 +149,8 @@ class FragmentCollector {
   [[nodiscard]] const std::optional<FoldPosition>& get_end_position() const { return end_position_; }
 
   [[nodiscard]] std::span<const Cell> get_cells(AttributeId attribute_id) const {
-    return std::ranges::equal_range(cells_, attribute_id, {}, &Cell::attribute_id);
+    return {std::ranges::lower_bound(cells_, attribute_id, {}, &Cell::attribute_id),
+            std::ranges::upper_bound(cells_, attribute_id, {}, &Cell::attribute_id)};
   }
 
   std::string encode_cells() {
