@@ -50,6 +50,8 @@ class ScheduledRequest {
   virtual void handle_dequeue() = 0;
   // Answers with kOverloaded. The request has not started.
   virtual void send_refusal() = 0;
+  // Whether it is the oldest unanswered request of its connection, of which a later one waits for its turn.
+  [[nodiscard]] virtual bool blocks_later_request() const = 0;
   // Such a request stays in its queue however old it is.
   [[nodiscard]] virtual bool is_topology_query() const { return false; }
 

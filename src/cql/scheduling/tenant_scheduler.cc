@@ -79,7 +79,9 @@ bool has_room(AdmissionControl& admission, const ScheduledRequest& request, Mono
   // The requests that have passed a late write may wait for it while they fill the limits, so one always has room.
   return (request.is_late && tenant.late_write_count == 0) ||
          (tenant.running_weight < kMaxRunningWeight && (!request.is_late || has_room_for_late_write(tenant)) &&
-          admission.may_start_request(request, now));
+          admission.may_start_request(request, now)) ||
+         // So may those of other tenants on its connection. One request at a time then starts beyond every limit.
+         request.blocks_later_request();
 }
 
 void finish_late_write(Tenant& tenant, Duration latency) {

@@ -141,6 +141,8 @@ void ClientRequest::handle_dequeue() {
   client->remove_queued_request(get_size_bytes());
 }
 
+bool ClientRequest::blocks_later_request() const { return client->sequencer.blocks_later_request(sequence_id_); }
+
 bool ClientRequest::is_topology_query() const { return cql::is_topology_query(opcode, get_body()); }
 
 void ClientRequest::send_refusal() {

@@ -48,6 +48,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   void handle_enqueue() override;
   void handle_dequeue() override;
   void send_refusal() override;
+  [[nodiscard]] bool blocks_later_request() const override;
   [[nodiscard]] bool is_topology_query() const override;
 
   // Prefetches the request's entries in the connection's order, and then those that their removal changes.

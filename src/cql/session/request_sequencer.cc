@@ -87,12 +87,13 @@ bool has_cell_conflict(const ListAccesses& later, const ListAccesses& earlier) {
 
 bool has_read(const ListAccesses& accesses) { return std::ranges::any_of(accesses, &ListAccess::reads_cells); }
 
-void run_waiters(std::vector<Task>& waiters) {
+}  // namespace
+
+void RequestSequencer::run_waiters(std::vector<Task>& waiters) {
   if (waiters.empty()) return;
+  waiter_count_ -= waiters.size();
   for (Task& waiter : std::exchange(waiters, {})) waiter();
 }
-
-}  // namespace
 
 bool RequestSequencer::Request::reads_cells() const {
   return accesses ? has_read(*accesses) : footprint.is_conditional;
@@ -177,7 +178,10 @@ bool RequestSequencer::try_start_stage(RequestId request_id, Stage stage, Task o
   Request* const earlier = find_predecessor(request_id, stage, accesses, [&](const Request& candidate) {
     return has_conflict(request, stage, accesses, candidate);
   });
-  if (earlier != nullptr && on_change) earlier->waiters.push_back(std::move(on_change));
+  if (earlier != nullptr && on_change) {
+    earlier->waiters.push_back(std::move(on_change));
+    ++waiter_count_;
+  }
   if (earlier == nullptr && stage == Stage::kCellAccess && !request.footprint.is_conditional)
     record_overtaking(request_id, accesses);
   return earlier == nullptr;

@@ -69,6 +69,11 @@ class RequestSequencer {
   // null, runs once the call is worth repeating, and must not call the sequencer itself.
   bool try_start_stage(RequestId request_id, Stage stage, Task on_change, const ListAccesses& accesses = {});
 
+  // Whether the request is the oldest, and some later one waits for its stage.
+  [[nodiscard]] bool blocks_later_request(RequestId request_id) const {
+    return waiter_count_ > 0 && request_id == requests_.begin();
+  }
+
   [[nodiscard]] static const Context& get_context(RequestId request_id) { return request_id->context; }
 
   static void prefetch_request(RequestId request_id);
@@ -108,6 +113,7 @@ class RequestSequencer {
                                   const Request& earlier) const;
   [[nodiscard]] bool has_schema_conflict(const SchemaAccess& later, const SchemaAccess& earlier) const;
   void handle_change(Request& request);
+  void run_waiters(std::vector<Task>& waiters);
   void record_existence(const SchemaAccess& access, bool object_exists);
 
   std::list<Request> requests_;  // In the order of arrival.
@@ -118,6 +124,7 @@ class RequestSequencer {
   std::shared_ptr<const std::string> keyspace_ = std::make_shared<const std::string>();
   uint64_t use_index_ = 0;  // Of the USE that keyspace_ is from.
   uint64_t next_index_ = 0;
+  size_t waiter_count_ = 0;  // Over all requests.
 };
 
 }  // namespace tidemark::cql

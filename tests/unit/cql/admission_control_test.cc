@@ -429,6 +429,29 @@ TEST_F(AdmissionControlTest, IncompleteFramesBeyondTheInputLimitAreRefusedAndThe
   EXPECT_EQ(count_results(await_frames(*sessions.front())), 1);
 }
 
+// K1548. The reads keep the large write and the USE queued until the other tenant's write has started. That one fills
+// the running limit, and waits for the USE.
+TEST(PipelinedAdmissionTest, WaitingRequestDoesNotBlockTheEarlierOnesOfItsConnection) {
+  SessionHarness harness({.admission = {.max_request_bytes = 4 * kLargeBytes, .max_running_bytes = kLargeBytes}});
+  const std::unique_ptr<Session> session = harness.open_session();
+  for (const char* keyspace : {"light", "heavy"}) {
+    session->receive_bytes(encode_inserts(keyspace, 1, 1));
+    harness.await_frames(*session);
+  }
+  std::vector<std::string> texts(2000, "SELECT id FROM heavy.items WHERE id = 1");
+  for (const char* keyspace : {"heavy", "light"}) {
+    texts.push_back(
+        fmt::format("INSERT INTO {}.items (id, name) VALUES (1, '{}')", keyspace, std::string(2 * kLargeBytes, 'v')));
+  }
+  texts.insert(texts.end() - 1, "USE heavy");
+  for (size_t index = 0; index < texts.size(); ++index)
+    session->receive_bytes(
+        encode_request(static_cast<StreamId>(index), Opcode::kQuery, encode_query_body(texts[index])));
+  harness.cluster.run_for(3s);
+  EXPECT_EQ(count_results(harness.take_frames(*session)), texts.size());
+  harness.await_frames(*session);
+}
+
 TEST_F(AdmissionControlTest, RequestAboveTheSizeLimitIsInvalid) {
   heavy_->receive_bytes(encode_inserts("heavy", 1, kLimits.max_request_bytes));
   EXPECT_EQ(take_frames(*heavy_).at(0).get_error_code(), ErrorCode::kInvalid);
