@@ -161,7 +161,7 @@ class RegisterScanner::Scan : public std::enable_shared_from_this<Scan> {
   }
 
   // Visits the registers that are not retired, and returns the ranges between them.
-  std::vector<KeyRange> visit_registers(Registers registers) {
+  std::vector<KeyRange> visit_registers(Registers& registers) {
     const ClockMicros now_micros = scanner_.environment_.read_clock().value_or(0);
     std::vector<KeyRange> found_ranges;
     KeyRange run{start_key_, start_key_};
@@ -194,7 +194,7 @@ class RegisterScanner::Scan : public std::enable_shared_from_this<Scan> {
   void finish_step() {
     absl::StatusOr<Registers> registers = merge_results();
     std::vector<KeyRange> found_ranges;
-    if (registers.ok()) found_ranges = visit_registers(*std::move(registers));
+    if (registers.ok()) found_ranges = visit_registers(*registers);
     if (ranges_) ranges_->finish_read(watch_, scan_, std::move(found_ranges));
     if (!registers.ok()) return on_done_(registers.status());
     if (!scanner_.ranges_ && scanner_.environment_.observe_store && 2 * retired_count_ > page_row_count_) {
