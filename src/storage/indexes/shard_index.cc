@@ -135,9 +135,10 @@ IndexPass IndexPass::create_pass(const ShardIndex& index, Kind kind, KeyRange pa
 
 IndexPass IndexPass::create_row_backfill(const ShardIndex& index, std::vector<std::string> row_keys,
                                          uint64_t entry_count) {
+  KeyRange range = make_row_cursors(row_keys.front());
   return {.index = index,
           .kind = Kind::kBackfill,
-          .range = make_row_cursors(row_keys.front()),
+          .range = std::move(range),
           .entry_count = entry_count,
           .row_keys = std::move(row_keys)};
 }
