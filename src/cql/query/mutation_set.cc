@@ -197,6 +197,7 @@ void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_sche
   for (std::string& key : partition_keys) {
     if (row_count == 0 || !evaluator_.charge_work(kWorkBytesPerRow + key.size())) break;
     if (!evaluator_.charge_written_cells(row_count * key.size())) break;
+    derived_bytes_ += row_count * key.size();
     PartitionWrite& partition = find_partition(latest_schema, std::move(key));
     if (partition.timestamp_micros != timestamp_micros) [[unlikely]] {
       partition.timestamp_micros = timestamp_micros;

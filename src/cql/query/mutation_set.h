@@ -65,7 +65,8 @@ class MutationSet {
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
-  // An estimate of the index entries and counter fragments that each replica derives from the mutations.
+  // An estimate of what each replica derives from the mutations: index entries, counter fragments, and each row's copy
+  // of its partition key.
   [[nodiscard]] size_t get_index_entry_bytes() const { return derived_bytes_; }
   [[nodiscard]] const TimestampUse& get_timestamp_use() const { return timestamp_use_; }
   // Such a write needs no check, however late it is. Added list elements are ordered by the request's version.

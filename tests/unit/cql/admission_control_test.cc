@@ -122,6 +122,15 @@ TEST_F(AmplifiedWriteTest, EachIndexEntryOfAWriteCounts) {
   EXPECT_LE(count_started_mutations(text), kLimits.max_running_bytes / (100 * kKeyBytes));
 }
 
+// K1549
+TEST_F(AmplifiedWriteTest, PartitionKeyCountsForEachRow) {
+  constexpr size_t kKeyBytes = 5000;
+  run_statement("CREATE TABLE heavy.lines (id text, line int, v int, PRIMARY KEY (id, line))");
+  const std::string text = fmt::format("UPDATE heavy.lines SET v = 1 WHERE id = '{}' AND line IN ({})",
+                                       std::string(kKeyBytes, 'k'), format_numbers(50));
+  EXPECT_LE(count_started_mutations(text), 1 + kLimits.max_running_bytes / (50 * kKeyBytes));
+}
+
 // K1545
 TEST_F(AmplifiedWriteTest, EachIncrementOfAWriteCounts) {
   constexpr int kCounterCount = 150;
