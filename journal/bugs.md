@@ -716,3 +716,4 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1605](bugs/K1605-write-behind-refused-use.md) | A write behind a refused `USE` enters the previous keyspace | fixed | `PipeliningTest.WriteBehindRefusedUseEntersNoOtherKeyspace` |
 | [K1548](bugs/K1548-waiting-request-blocks-its-predecessor.md) | A request that waits for its connection holds the admission that its predecessor needs | fixed | `PipelinedAdmissionTest.WaitingRequestDoesNotBlockTheEarlierOnesOfItsConnection` |
 | [K1549](bugs/K1549-repeated-partition-key-is-not-counted.md) | Writes of many rows under a long partition key exceed the memory limit | fixed | `AmplifiedWriteTest.PartitionKeyCountsForEachRow` |
+| [L28](bugs/L28-hot-counter-overloaded-during-fold.md) | A hot counter gets `Overloaded` while it is folded | fixed | `CounterFoldTest.ReadCostDoesNotDependOnUnfoldedTime` |
