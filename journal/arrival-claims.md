@@ -47,6 +47,9 @@ Four connections sent 16,000 writes without timestamps, in two bursts that each 
 
 On the WAN, the claim takes the round trip to the farthest region instead of the nearest. Of 2,646 pairs of 21 kinds of write, none differed from a sequential execution.
 
+Only scripted simulations check this order. A rule in the `cql` model, that a write without a timestamp loses to one that starts 300 ms after its arrival, held in 800 seeds with faults.
+But it also held in 1,200 seeds with the whole check removed from the product, so it was not kept. The workload would need short pauses with conflicting writes in them.
+
 ### Reservations
 
 Before claims were barriers, the search saw a write only if that committed within the version lead. Every slower write already reserves its cells at two acceptors, so the reservation meets the claim

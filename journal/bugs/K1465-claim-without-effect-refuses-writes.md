@@ -16,7 +16,7 @@ No refused write has an effect. Before claims, the first two got their results.
 
 ## Cause
 
-A claim precedes the evaluation of its condition, and stays at each acceptor that granted it. One refusal among the first two answers fails the write, and two claims each reach their own region first.
+A claim precedes the evaluation of its condition, and stays at each acceptor that granted it. One refusal fails the write, and two claims each reach their own region first.
 
 ## Fix
 
@@ -24,6 +24,11 @@ A claim precedes the evaluation of its condition, and stays at each acceptor tha
 
 - Accept two grants beside one refusal. An acceptor that runs release 0.6 or has evicted the other claim would outvote the one that knows of the conflict.
 - Release a claim without effect. That helps only a request which arrives afterwards, unless claims also wait in the order of their versions.
+  In the test, the refuted condition has also tested the cell, so its ballot's barrier would refuse the lower write even with a timestamp.
+- Let conditional writes make no claim, and check their interval at the proposer. That would end the first two symptoms. But a ballot does not show its connection, so pipelined conditional writes of one cell would refuse each other.
+
+None of these was tried. A conditional write that has committed also still refuses the next uncertain write of its own connection. Since [claims are barriers](../arrival-claims.md#the-claim-is-a-barrier),
+both requests were refused in 7 to 13 of 441 pairs of writes without timestamps on one machine.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester (a model) of the fix of [K1471](K1471-resend-after-unprepared-reorders-writes.md)
-- **Test:** `DelayedStatementTest.OvertakenConditionalWriteDoesNotUndoLaterCall`, `DelayedStatementTest.ConditionalWriteAfterPreparationDoesNotUndoCallOnAnotherNode`; `DelayedConditionalWriteDoesNotUndoCallOnAnotherNode` is an expected failure
+- **Test:** `tests/integration/test_recommended_settings.py::test_conditional_write_after_unprepared_does_not_undo_later_one`, `DelayedStatementTest.OvertakenConditionalWriteDoesNotUndoLaterCall`, `DelayedStatementTest.ConditionalWriteAfterPreparationDoesNotUndoCallOnAnotherNode`; `DelayedConditionalWriteDoesNotUndoCallOnAnotherNode` is an expected failure
 
 ## Symptom
 

@@ -6,11 +6,11 @@
 
 ## Symptom
 
-A `DELETE` and an `INSERT` of one connection waited in a paused node. Another client deleted the row 0.2 s later. All three were acknowledged, and the row existed, in 2 of 20 trials (P9.1).
+A `DELETE` and an `INSERT` of one connection waited in a paused node. Another client deleted the row 0.2 s later. All three were acknowledged, and the row existed, in 80 of 80 trials (P9.1).
 
 ## Cause
 
-The first write equals the other client's, so it passes its check, and overwrites it. The search of the second then finds only its own connection's write, which is exempt.
+The first write equals the other client's, so it passes its check, and overwrites it. The search of the second, which is repeated after a conflict, then finds only its own connection's write, which is exempt.
 
 ## Fix
 

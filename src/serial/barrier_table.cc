@@ -13,7 +13,7 @@ namespace {
 
 using replication::PartitionHash;
 
-constexpr size_t kEntryOverheadBytes = 192;
+constexpr size_t kEntryOverheadBytes = 208;
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 
 // Clang cannot compile the std::ranges::subrange of libstdc++ 12.
@@ -60,7 +60,7 @@ void BarrierTable::add_barrier(ShardId shard_id, const Barrier& barrier, const F
   const Version version = decode_version(barrier.version());
   for (const Barrier::Partition& partition : barrier.partitions()) {
     add_entry(shard_id, partition.hash(),
-              {version, barrier.is_list_edit(), barrier.commutation_class(), barrier.connection_id(),
+              {version, barrier.is_list_edit(), decode_commutation(barrier), barrier.connection_id(),
                merge_unreserved_footprints(partition, reserved_cells).SerializeAsString(),
                ElementHashes(partition.removed_element_hashes().begin(), partition.removed_element_hashes().end())});
     // These have no footprint, and so refuse no plain write.
@@ -151,13 +151,13 @@ AcceptorReply::ReservationState BarrierTable::add_claim(ShardId shard_id, const 
   if (claim.min_micros() <= removed_micros_[to_underlying(shard_id)]) return AcceptorReply::OVERLOADED;
   const Version version = decode_version(claim.version());
   const Entry* own_entry = find_own_entry(shard_id, claim.partition_hash(), version);
-  const uint32_t commutation_class = own_entry != nullptr ? own_entry->commutation_class : 0;
+  const uint32_t commutation_class = own_entry != nullptr ? own_entry->commutation.get_unlimited_class() : 0;
   std::optional<Footprint> cells;
   for (const auto& [key, entry] : find_entries(entries_, shard_id, claim.partition_hash(), claim.min_micros())) {
     // A higher barrier judges the write itself, but a ballot does not show when its operations started.
     if (entry.version > version && (entry.is_list_edit || !claim.is_conditional())) continue;
     if (entry.version.writer_id == version.writer_id && entry.connection_id == claim.connection_id()) continue;
-    if (commutation_class != 0 && entry.commutation_class == commutation_class) continue;
+    if (commutation_class != 0 && entry.commutation.get_unlimited_class() == commutation_class) continue;
     if (!cells) {
       cells = compute_claimed_cells(claim);
       if (own_entry != nullptr) merge_footprints(*cells, parse_footprint(own_entry->footprint));
@@ -181,7 +181,7 @@ bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, c
   const auto commutes_with = [own_entry](const Entry& edit) {
     return own_entry != nullptr &&
            (edit.version.clock_micros == own_entry->version.clock_micros ||
-            (edit.commutation_class != 0 && edit.commutation_class == own_entry->commutation_class));
+            own_entry->commutation.commutes_with(edit.commutation.class_id, edit.version.clock_micros));
   };
   const ClockMicros checked_micros = find_highest_ballot(checked, partition);
   Footprint footprint;

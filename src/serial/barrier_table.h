@@ -11,6 +11,7 @@
 #include "replication/environment.h"
 #include "replication/partition_hash.h"
 #include "serial/claim_table.h"
+#include "serial/commutation.h"
 #include "serial/element_hashes.h"
 #include "serial/serial.pb.h"
 
@@ -51,7 +52,7 @@ class BarrierTable final : public replication::BarrierSource {
   struct Entry {
     Version version;
     bool is_list_edit = false;
-    uint32_t commutation_class = 0;
+    Commutation commutation;
     uint64_t connection_id = 0;
     std::string footprint;  // Serialized. Empty once the barrier is removed.
     ElementHashes removed_element_hashes;

@@ -6,6 +6,7 @@
 #include "base/counter.h"
 #include "model/token.h"
 #include "model/write_conflict.h"
+#include "serial/commutation.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
 #include "serial/timeouts.h"
@@ -162,7 +163,7 @@ bool ClaimTable::refuses_edit(ShardId shard_id, const Barrier& barrier) const {
   return std::ranges::any_of(barrier.partitions(), [&](const Barrier::Partition& partition) {
     return std::ranges::any_of(partition.footprints(), [&](const Footprint& cells) {
       return are_cells_claimed(shard_id, partition.hash(), cells, decode_version(barrier.version()),
-                               barrier.connection_id(), barrier.commutation_class());
+                               barrier.connection_id(), decode_commutation(barrier).get_unlimited_class());
     });
   });
 }
@@ -172,7 +173,8 @@ bool ClaimTable::refuses_reservation(ShardId shard_id, const Reservation& reserv
   const Version version{.clock_micros = reservation.version_micros(), .writer_id = reservation.sender().writer_id()};
   return std::ranges::any_of(reservation.partitions(), [&](const Reservation::Partition& partition) {
     return are_cells_claimed(shard_id, partition.hash(), partition.footprint(), version,
-                             reservation.sender().connection_id(), reservation.commutation_class());
+                             reservation.sender().connection_id(),
+                             decode_commutation(reservation).get_unlimited_class());
   });
 }
 

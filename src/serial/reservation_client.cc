@@ -107,7 +107,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
     Reservation& reservation = *call.mutable_reservation();
     reservation.set_id(client_.scheduler.generate_random());
     reservation.set_version_micros(request_.version.clock_micros);
-    reservation.set_commutation_class(request_.commutation_class);
+    encode_commutation(request_.commutation, reservation);
     if (request_.raises_barrier) add_barrier(partition_indexes, call);
     const auto& shard = shards_.emplace_back(std::make_shared<ShardReservation>(client_, shard_id, call));
     const uint64_t table_id = request_.partitions[partition_indexes.front()].store_name.table_id;
@@ -137,7 +137,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
       barrier.set_version(encode_version(request_.version));
       barrier.set_is_list_edit(true);
       barrier.set_connection_id(request_.connection_id);
-      barrier.set_commutation_class(request_.commutation_class);
+      encode_commutation(request_.commutation, barrier);
       Barrier::Partition& partition = *barrier.add_partitions();
       partition.set_hash(replication::hash_partition(cells.store_name, cells.partition_key));
       *partition.add_footprints() = *cells.read_footprint;

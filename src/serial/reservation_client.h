@@ -5,14 +5,15 @@
 
 #include <vector>
 
+#include "serial/commutation.h"
 #include "serial/decision_search.h"
 
 namespace tidemark::serial {
 
 struct ReservationRequest {
-  Version version;                 // Of the plain write.
-  uint32_t commutation_class = 0;  // Writes of one nonzero class need not read each other's changes.
-  uint64_t connection_id = 0;      // See clock::RequestStart.
+  Version version;  // Of the plain write.
+  Commutation commutation;
+  uint64_t connection_id = 0;  // See clock::RequestStart.
   std::vector<PartitionCells> partitions;
   bool meets_claims = false;    // See Reservation::sender.
   bool raises_barrier = false;  // For each read_footprint. Requires format 5.

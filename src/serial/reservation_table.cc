@@ -12,7 +12,7 @@
 namespace tidemark::serial {
 namespace {
 
-constexpr size_t kEntryOverheadBytes = 224;
+constexpr size_t kEntryOverheadBytes = 240;
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 // No write with a lower version can start after this time.
 constexpr Duration kFinishedReaderLifetime = replication::Options{}.closed_timestamp_lag;
@@ -38,8 +38,7 @@ bool ReservationTable::Entry::has_partition(std::string_view instance_key,
 }
 
 bool ReservationTable::Entry::conflicts_with(const Reservation& other, bool is_other_reader) const {
-  if (!(is_other_reader || reads_cells) || (commutation_class != 0 && commutation_class == other.commutation_class()))
-    return false;
+  if (!is_other_reader && !reads_cells) return false;
   return std::ranges::any_of(other.partitions(), [&](const Reservation::Partition& other_partition) {
     return has_partition(other_partition.instance_key(), [&](const Reservation::Partition& partition) {
       return is_other_reader ? do_footprints_overlap(partition.footprint(), other_partition.read_footprint())
@@ -51,14 +50,18 @@ bool ReservationTable::Entry::conflicts_with(const Reservation& other, bool is_o
 AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_id, const Reservation& reservation) {
   const ClockMicros version_micros = reservation.version_micros();
   const MonotonicTime now = scheduler_.get_time();
+  const Commutation commutation = decode_commutation(reservation);
   const auto has_conflict = [&](const auto& range, bool is_reader) {
     return std::any_of(range.first, range.second, [&](const auto& element) {
       const Entry& other = element.second;
-      return (!is_reader || now < other.lease_end_time) && other.conflicts_with(reservation, is_reader);
+      const bool is_commuting = is_reader
+                                    ? other.commutation.commutes_with(commutation.class_id, version_micros)
+                                    : commutation.commutes_with(other.commutation.class_id, std::get<1>(element.first));
+      return !is_commuting && (!is_reader || now < other.lease_end_time) &&
+             other.conflicts_with(reservation, is_reader);
     });
   };
-  Entry entry{reservation.commutation_class(),
-              std::ranges::any_of(reservation.partitions(), &Reservation::Partition::has_read_footprint),
+  Entry entry{commutation, std::ranges::any_of(reservation.partitions(), &Reservation::Partition::has_read_footprint),
               now + kReservationLifetime};
   const bool is_blocked = entry.reads_cells && has_conflict(find_versions(entries_, shard_id, 0, version_micros), true);
   const Entries::key_type key{shard_id, version_micros, reservation.id()};

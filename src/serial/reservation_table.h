@@ -9,6 +9,7 @@
 #include "base/byte_budget.h"
 #include "base/ids.h"
 #include "base/scheduler.h"
+#include "serial/commutation.h"
 #include "serial/serial.pb.h"
 
 namespace tidemark::serial {
@@ -38,7 +39,7 @@ class ReservationTable {
 
  private:
   struct Entry {
-    uint32_t commutation_class = 0;
+    Commutation commutation;
     bool reads_cells = false;
     MonotonicTime expiry_time;
     MonotonicTime lease_end_time;  // See kReservationLease.

@@ -242,7 +242,7 @@ void RowWriter::set_keyed_element(const Column& column, std::string_view key, st
 void RowWriter::set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion) {
   record_element(column, std::nullopt, /*is_removed=*/value.is_null());
   if (!value.is_null()) record_element(column, value.bytes, /*is_removed=*/false);
-  partition_.changes_near_expiry |=
+  partition_.sets_near_expiry |=
       !value.is_null() && ttl_seconds_ != 0 && std::chrono::seconds(ttl_seconds_) <= kMaxEffectDelay;
   List* list = read_list(column);
   if (list == nullptr) return;
@@ -288,7 +288,8 @@ void RowWriter::check_list_index(const PlainWriteVersions& versions, const List&
       is_assigned_later || is_appended_after(element.key, version) || list.has_tied_prepend ||
       std::any_of(list.elements.begin(), list.elements.begin() + static_cast<ptrdiff_t>(index) + 1,
                   std::bind_front(expires_by, versions.max_expiry_micros));
-  partition_.changes_near_expiry |= is_update && expires_by(version.clock_micros + kMaxEffectDelay.count(), element);
+  if (is_update && expires_by(version.clock_micros + kMaxEffectDelay.count(), element))
+    partition_.replaced_expiry_micros = std::min(partition_.replaced_expiry_micros, element.expiry_micros);
 }
 
 void RowWriter::record_element(const Column& column, std::optional<std::string_view> value, bool is_removed) {

@@ -55,9 +55,10 @@ struct PartitionWrite {
   bool removes_updated_element = false;
   // An index resolves to an element that was added above versions->assigned, or is shifted by a later expiry.
   bool has_ambiguous_index = false;
-  // An update by index replaces or sets an expiry that can pass before the write takes effect. That shifts indexes.
-  bool changes_near_expiry = false;
-  std::optional<MutationBuilder> read_lists;  // Sets a whole cell for each list that the mutation reads.
+  // An update by index sets an expiry that can pass before the write takes effect. That shifts indexes.
+  bool sets_near_expiry = false;
+  ClockMicros replaced_expiry_micros = UINT64_MAX;  // The first such expiry that an update by index replaces.
+  std::optional<MutationBuilder> read_lists;        // Sets a whole cell for each list that the mutation reads.
   serial::ElementHashes removed_element_hashes;
   serial::ElementHashes stored_element_hashes;  // Only of a conditional write.
 };

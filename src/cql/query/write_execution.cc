@@ -48,15 +48,19 @@ size_t estimate_held_bytes(MutationSet& mutations, bool is_logged) {
 }
 
 // Removals by value commute with each other, and so do updates by index that shift no index through an expiry.
-uint32_t find_commutation_class(MutationSet& mutations) {
-  if (std::ranges::any_of(mutations.get_partitions(), &PartitionWrite::changes_near_expiry)) return 0;
+serial::Commutation find_commutation(MutationSet& mutations) {
+  ClockMicros end_micros = UINT64_MAX;
+  for (const PartitionWrite& partition : mutations.get_partitions()) {
+    if (partition.sets_near_expiry) return {};
+    end_micros = std::min(end_micros, partition.replaced_expiry_micros);
+  }
   const ListAccesses& list_accesses = mutations.get_list_accesses();
   for (const ListAccess::Kind kind : {ListAccess::Kind::kRemovalByValue, ListAccess::Kind::kUpdateByIndex}) {
     if (!list_accesses.empty() &&
         std::ranges::all_of(list_accesses, [kind](const ListAccess& access) { return access.kind == kind; }))
-      return 1 + to_underlying(kind);
+      return {static_cast<uint32_t>(1 + to_underlying(kind)), end_micros == UINT64_MAX ? 0 : end_micros};
   }
-  return 0;
+  return {};
 }
 
 // Consumes `builder`.
@@ -171,12 +175,12 @@ class WriteExecution final : public Execution {
         co_return make_outcome_error(consistency_, Outcome::kOverloaded);
       // Lists are read after the version lead, in which the timely writes with lower versions replicate or reserve.
       if (!list_rows_.empty()) co_await sleep_until_age(std::min<Duration>(get_version_lead(), kReplicationWait));
-      const uint32_t commutation_class = find_commutation_class(evaluation_->mutations);
+      const serial::Commutation commutation = find_commutation(evaluation_->mutations);
       TIDEMARK_CO_RETURN_IF_ERROR(co_await reserve_cells());
       TIDEMARK_CO_RETURN_IF_ERROR(co_await resolve_list_edits());
       TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
-      // The higher updates by index must see this one after all.
-      if (find_commutation_class(evaluation_->mutations) != commutation_class) {
+      // The updates by index from the replaced expiry on must see this one after all.
+      if (find_commutation(evaluation_->mutations) != commutation) {
         reserved_stores_.clear();
         TIDEMARK_CO_RETURN_IF_ERROR(co_await reserve_cells());
       }
@@ -405,7 +409,7 @@ class WriteExecution final : public Execution {
   }
 
   Coroutine<absl::Status> reserve_cells() {
-    serial::ReservationRequest request{assigned_.version, find_commutation_class(evaluation_->mutations),
+    serial::ReservationRequest request{assigned_.version, find_commutation(evaluation_->mutations),
                                        assigned_.start.connection_id};
     request.tenant_id = work_.get_tenant_id();
     request.meets_claims = !assigned_.has_uncertain_arrival();

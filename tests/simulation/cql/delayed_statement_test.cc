@@ -680,6 +680,7 @@ TEST_F(DelayedStatementTest, LateWritesOfTwoClientsWithOneTimestampSucceed) {
   test::expect_open_bug("K1277", run_attempt(kWest, second).get_outcome() == Outcome::kSuccess);
 }
 
+// K1305
 TEST_F(DelayedStatementTest, PipelinedUpdatesByIndexNearExpirySucceed) {
   execute_statement("UPDATE {table} USING TTL 8 SET l = [1, 2, 3] WHERE {row}");
   std::vector<const Call*> calls;
@@ -688,8 +689,9 @@ TEST_F(DelayedStatementTest, PipelinedUpdatesByIndexNearExpirySucceed) {
     simulator_.run_for(1ms);
   }
   wait_for_calls();
-  test::expect_open_bug(
-      "K1305", std::ranges::all_of(calls, [](const Call* call) { return call->get_outcome() == Outcome::kSuccess; }));
+  for (const Call* call : calls) EXPECT_EQ(call->get_outcome(), Outcome::kSuccess) << call->describe_call();
+  simulator_.run_for(9s);
+  EXPECT_THAT(read_column("l"), ElementsAre(9, 9, 9));
 }
 
 // Calls without a timestamp that wait in a paused node. A read behind each makes its arrival an interval.
