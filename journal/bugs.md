@@ -620,7 +620,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1302](bugs/K1302-closing-redates-unstamped-write.md) | A write without a timestamp is dated by the closing of its connection | fixed | `tests/regression/write_order/test_uncertain_arrival.py` |
 | [K1303](bugs/K1303-conditional-append-undoes-conditional-removal.md) | A delayed conditional append undoes a later conditional removal | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterConditionalRemoval` |
 | [K1304](bugs/K1304-attempt-during-alteration-gets-new-ttl.md) | A delayed attempt of a write that overlapped `ALTER TABLE` gets the new default TTL | partly fixed | `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts`; `DelayedStatementTest.AttemptOfIsolatedNodeKeepsAcknowledgedDefaultTtl` is an expected failure |
-| [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | open | `DelayedStatementTest.PipelinedUpdatesByIndexNearExpirySucceed` |
+| [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | fixed | `DelayedStatementTest.PipelinedUpdatesByIndexNearExpirySucceed` |
 | [K1320](bugs/K1320-drop-during-round-hides-expired-history.md) | A `DROP KEYSPACE` during a round hides expired history | fixed | `ArchiverTest.DropDuringARoundDoesNotHideExpiredHistory` |
 | [K1321](bugs/K1321-oldest-wall-offset-covers-earlier-times.md) | `restore --at` applies the oldest remembered wall offset to all earlier times | partly fixed | `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous` |
 | [K1322](bugs/K1322-import-cannot-repair-cells-of-previous-release.md) | `import copy` cannot finish a backfill table that release 0.6 began | partly fixed | `tests/upgrade/test_import_releases.py` |
