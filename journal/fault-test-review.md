@@ -337,7 +337,7 @@ which records what was injected. No draw changed, so every seed kept its history
 | Old schemas in local reads | **Narrowed** to a fault in the reader's region, or of two nodes. |
 | TTLs 450 ms off | **Narrowed** to the time after a node's fault. The figure itself is unchanged. |
 | One undecided partition per run | **Not restored.** It occurred in 1 of 76,872 partitions, so without it CI would fail by the search's limit after about a quarter of all changes of the schedules. |
-| A write with a slow clock is ordered at its arrival | **Narrowed** to one that a later write replaces. Without any exemption, 1 of 1,800 seeds failed, with such a write. |
+| A write with a slow clock is ordered at its arrival | Kept. Without it, 1 of 1,800 right histories was reported. Limiting it to writes that a later one replaces was wrong too, and was undone: a late `DELETE` also succeeds above an equal one, and P6 then orders it after that. |
 | Decreasing timestamps on one connection | Kept, as documented. Without it, a repeated call behind a later `DELETE` is reported, which is the known issue of equal calls. |
 | An index edit after a prepend; a condition that misses a replaced write | Kept. Each permits only histories with the same data. Neither was needed in those 1,800 seeds. |
 | A refuted condition has no position | Kept, for the open bug [L15](bugs/L15-refutation-shows-writes-out-of-order.md). |
@@ -369,7 +369,7 @@ Each seed was replayed on a build of its own commit.
 
 ### A second reading of the later changes
 
-The same model read the last two changes of `test_uncertain_arrival.py` before `fe2f3d2a`, and every changed line of an existing test from there to `ac3fe956`. It skipped added cases, and ran none for this.
+The same model read the last two changes of `test_uncertain_arrival.py` before `fe2f3d2a`, and every changed line of an existing test from there to `17ef1d78`. It skipped added cases, and ran none for this.
 
 | Test | Verdict |
 | --- | --- |

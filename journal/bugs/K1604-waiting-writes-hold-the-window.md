@@ -18,9 +18,9 @@ raised the estimate of each small request to about 200 KB, so that between one a
 
 A request leaves the write window when it begins to wait for an earlier one. Seed 2031 passes with that change alone. Separately, the estimate now scales with the body.
 
-Not built: admitting a connection's oldest request regardless of the window. It needs a count of waiters, and leaves the other connections stalled.
+That keeps the other connections from stalling, but was not enough: the same cycle forms at the limit on the memory of running requests.
+[K1548](K1548-waiting-request-blocks-its-predecessor.md) closes it for every limit.
 
 ## Cost
 
-A write that has waited does not count in the window afterwards. The limit on the memory of running requests still counts it, so the same cycle
-is possible at that limit. No seed has shown that.
+A write that has waited does not count in the window afterwards.

@@ -78,9 +78,8 @@ bool has_lower_version(const Operation& first, const Operation& second) {
            *first.explicit_time + kMaxClockUncertainty < second.call->start_time + second.call->clock_error;
   }
   const Call& call = *first.call;
-  // A write whose clock is behind keeps its timestamp, unless a later write has replaced it and it is not logged.
-  const Duration clock_error = first.may_be_superseded ? std::max(call.clock_error, Duration{}) : call.clock_error;
-  const Duration latest_start = call.request.timestamp_micros        ? call.start_time + clock_error
+  // A write whose clock is behind may be ordered at its arrival, which gives the same data.
+  const Duration latest_start = call.request.timestamp_micros ? call.start_time + std::max(call.clock_error, Duration{})
                                 : first.outcome == Outcome::kSuccess ? call.end_time
                                                                      : kNever;
   return latest_start + kMaxVersionLead + kMaxClockUncertainty < second.explicit_time;
