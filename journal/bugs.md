@@ -717,3 +717,5 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1548](bugs/K1548-waiting-request-blocks-its-predecessor.md) | A request that waits for its connection holds the admission that its predecessor needs | fixed | `PipelinedAdmissionTest.WaitingRequestDoesNotBlockTheEarlierOnesOfItsConnection` |
 | [K1549](bugs/K1549-repeated-partition-key-is-not-counted.md) | Writes of many rows under a long partition key exceed the memory limit | fixed | `AmplifiedWriteTest.PartitionKeyCountsForEachRow` |
 | [L28](bugs/L28-hot-counter-overloaded-during-fold.md) | A hot counter gets `Overloaded` while it is folded | fixed | `CounterFoldTest.ReadCostDoesNotDependOnUnfoldedTime` |
+| [K1550](bugs/K1550-huge-writes-fill-store-reserve.md) | Writes that each store many megabytes fail other tenants' writes on small nodes | open | `StoreBacklogTest.AllowanceCountsTheStoredSizeOfAWrite` |
+| [K1551](bugs/K1551-long-keys-stall-the-loop.md) | Reads of many rows under a long partition key delay other tenants | fixed | `LoopReadTest.AbsentLongKeysCountAsWork` |

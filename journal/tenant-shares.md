@@ -71,7 +71,7 @@ starts before the store reports pressure. In a large cluster, the coordinator do
 | Barriers and claims | **None.** When full, the oldest cover their whole shard, which refuses only slower writes | | The same loads |
 | Conflict searches | Tables take turns, also for the scan threads | 256 KiB | Load: range deletions of one partition (K1546) |
 | An origin's pending writes | An allowance for each table | | [Earlier](overload-amplifiers.md#another-tenant-beside-a-hot-shard) |
-| Write buffers | Pacing by tenant at the coordinator; deferred index entries; then each table's allowance | A write | Load: F53, a hot counter row (K1545) |
+| Write buffers | Pacing by tenant at the coordinator; deferred index entries; then each table's allowance | A write | Load: F53, a hot counter row (K1545). **Writes of 10 MB still fill them (K1550)** |
 | The writer thread | **None**: a shard's writes are stored in order | A buffer, or a split of one row | Load: range deletions of one partition, a hot counter row |
 | Index passes | Tables take turns | 64 KiB of rows | Load: F51 |
 | The number of indexes | `ByteBudget`, by keyspace | | A unit test (K1544) |

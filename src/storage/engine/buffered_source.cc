@@ -89,7 +89,8 @@ absl::StatusOr<std::string_view> BufferedSource::merge_and_charge(std::string_vi
   for (const std::string_view record : records) cost_bytes += record.size();
   if (remaining_bytes_ == 0 || NonblockingReadScope::refuses_size(cost_bytes))
     return absl::ResourceExhaustedError("the read exceeds its work limit");
-  remaining_bytes_ -= std::min(remaining_bytes_, cost_bytes);
+  // A long key is copied, hashed and compared, even if it has no record.
+  remaining_bytes_ -= std::min(remaining_bytes_, std::max(cost_bytes, key.size()));
   if (is_fragment_key(key)) fragment_bytes_ += key.size() + cost_bytes - kRecordCostBytes;
   LargeReadScope::reserve_bytes(fragment_bytes_ < kLargeRowFragmentBytes ? cost_bytes : fragment_bytes_);
   if (records.size() <= 1) return records.empty() ? std::string_view() : records.front();

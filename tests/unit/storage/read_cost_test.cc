@@ -211,6 +211,18 @@ class EmptySource final : public RecordSource {
   }
 };
 
+// K1551
+TEST(LoopReadTest, AbsentLongKeysCountAsWork) {
+  const std::string key = make_store_prefix(kTestShard, kTestStore) + std::string(60'000, 'k');
+  const WriteBufferList buffers;
+  EmptySource base;
+  BufferedSource source(base, buffers);
+  source.limit_work(10 * key.size());
+  size_t lookup_count = 0;
+  while (source.get_record(key).ok()) ++lookup_count;
+  EXPECT_EQ(lookup_count, 10);
+}
+
 TEST(LoopReadTest, LeavesMergeOfManyBufferedOperandsToWorker) {
   const std::string key = make_store_prefix(kTestShard, kTestStore);
   for (const size_t count : {2, 50}) {
