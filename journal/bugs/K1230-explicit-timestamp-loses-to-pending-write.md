@@ -16,3 +16,11 @@ The insert has the version lead, and the explicit value has none. The fix of K11
 ## Fix
 
 None. [The design](../explicit-timestamps.md#two-scales) has the options, none of which keeps the meaning of `WRITETIME`.
+
+These refusals were designed later, and not built:
+
+| Option | Result |
+| --- | --- |
+| The connection's sequencer finds an unanswered ordinary write of the same cells | With `WriteTimeout`, a retry on another connection loses silently again. `Invalid` is not retried, but would depend on timing, and a speculative attempt passes it. Each write with a recent value would scan its connection's requests. |
+| A search if the home replica has seen a higher version in the partition | It catches retries too, but every busy partition of an application that always uses the clause would pay a strong read for each write. |
+| The origin compares the write with its `RecentWrites` | The most promising: no further message, and it sees uncommitted writes of all connections and retries. The request must carry the lead and the value, which is a new format. It still misses an ordinary write that reaches the origin second. |
