@@ -60,11 +60,11 @@ std::shared_ptr<ConflictDetector> LateWriteGate::create_detector(const clock::As
   };
   if (assigned.has_uncertain_arrival()) {
     // The order among the writes of one connection does not depend on their arrivals.
-    const auto detector = std::make_shared<ConflictDetector>(mutation, assigned.max_visible_micros);
+    auto detector = std::make_shared<ConflictDetector>(mutation, assigned.max_visible_micros);
     detector->ignore_ordered_writes(has_same_connection);
     return detector;
   }
-  const auto detector = std::make_shared<ConflictDetector>(
+  auto detector = std::make_shared<ConflictDetector>(
       mutation, assigned.max_visible_micros,
       [this, assigned](const Version& version) { return send_order_.is_sent_later(version, assigned); });
   if (assigned.is_ranked) detector->count_tied_writes(has_same_connection);

@@ -333,14 +333,26 @@ Coroutine<serial::SerialResult> NodeDatabase::decide_request(serial::RequestTime
 void NodeDatabase::rule_out_overwrites(const AssignedVersion& assigned, const batch::Part& part,
                                        replication::ReadLevel level, ClockMicros min_backdated_micros,
                                        Callback<bool> on_done) {
-  const auto detector = std::make_shared<ConflictDetector>(part.mutation);
-  if (assigned.min_version_micros != 0) {
+  // A part above the write's version skips the concurrent writes. One of another connection with the same timestamp
+  // still counts, because it may have followed another attempt there.
+  const Version part_version = read_mutation_header(part.mutation).value_or(MutationHeader{}).version;
+  const bool skips_concurrent_writes = assigned.is_ranked && part_version > assigned.version;
+  batch::Part probe = part;
+  if (skips_concurrent_writes) stamp_mutation(probe.mutation, Version{assigned.version.clock_micros});
+  const auto detector = std::make_shared<ConflictDetector>(probe.mutation);
+  if (skips_concurrent_writes) {
+    detector->ignore_ordered_writes([this, assigned, part_version](const Version& version) {
+      return version.clock_micros == assigned.version.clock_micros
+                 ? late_write_gate_.get_send_order().has_same_connection(version, assigned)
+                 : version <= part_version;
+    });
+  } else if (assigned.min_version_micros != 0) {
     detector->count_list_additions(assigned.version.clock_micros);
     detector->ignore_ordered_writes([this, assigned](const Version& version) {
       return version < assigned.version && late_write_gate_.get_send_order().has_same_connection(version, assigned);
     });
   }
-  coordination::rule_out_overwrites(environment_.shard_client, part, level, detector, min_backdated_micros,
+  coordination::rule_out_overwrites(environment_.shard_client, probe, level, detector, min_backdated_micros,
                                     std::move(on_done));
 }
 

@@ -202,6 +202,30 @@ TEST_F(DelayedStatementTest, UpdateByIndexDoesNotIgnorePrependWithItsTimestampOn
   }
 }
 
+// K1643. Europe's attempt is timely, and reads after the removal that follows the east's.
+TEST_F(DelayedStatementTest, PausedAttemptOfUpdateByIndexSparesElementAfterRemovalWithItsTimestamp) {
+  for (const std::string text :
+       {"DELETE l[0] FROM {table} WHERE {row}", "UPDATE {table} SET l = l - [1] WHERE {row}"}) {
+    execute_statement("UPDATE {table} SET l = [1, 2, 3] WHERE {row}");
+    const Request update = make_request("UPDATE {table} SET l[1] = 9 WHERE {row}");
+    start_call(kEurope, update);
+    start_call(kEast, update);
+    start_call(kEast, make_request(text));
+    simulator_.run_for(5ms);
+    pause_node(kEurope, 3s);
+    wait_for_calls();
+    EXPECT_THAT(read_column("l"), ElementsAre(9, 3)) << text;
+    simulator_.run_for(5s);
+  }
+}
+
+TEST_F(DelayedStatementTest, UpdateByIndexFollowsRemovalOfItsConnectionWithItsTimestamp) {
+  execute_statement("UPDATE {table} SET l = [1, 2, 3] WHERE {row}");
+  start_call(kEast, make_request("UPDATE {table} SET l = l - [1] WHERE {row}"));
+  execute_statement("UPDATE {table} SET l[1] = 9 WHERE {row}");
+  EXPECT_THAT(read_column("l"), ElementsAre(2, 9));
+}
+
 class BackdatedDeletionTest : public DelayedStatementTest, public testing::WithParamInterface<const char*> {};
 
 INSTANTIATE_TEST_SUITE_P(Statements, BackdatedDeletionTest,
