@@ -45,6 +45,7 @@ Four connections sent 16,000 writes without timestamps, in two bursts that each 
 | One counter | 1.1, 1.2 | 1.5, 1.7 | None |
 | Conflicting values of 1,000 keys | 2.9, 1.9 | 2.6, 2.8 | About half in both |
 
+Beside a paused replica, the first two loads took 4.0 and 3.1 s instead of 2.2 and 1.9, in one run each. No write failed there, nor beside a killed replica or two of release 0.6.
 On the WAN, the claim takes the round trip to the farthest region instead of the nearest. Of 2,646 pairs of 21 kinds of write, none differed from a sequential execution.
 
 Only scripted simulations check this order. A rule in the `cql` model, that a write without a timestamp loses to one that starts 300 ms after its arrival, held in 800 seeds with faults.

@@ -12,7 +12,7 @@ from cassandra import ConsistencyLevel
 from support.cluster import LocalCluster, open_cluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
 from support.native_client import Opcode
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
 
 Request = tuple[bytes, Future[Any]]
@@ -167,7 +167,8 @@ def test_retry_of_delete_does_not_undo_tied_insert(shared_cluster: LocalCluster)
     """K1270. The first attempt of the DELETE fails, here for its consistency level, and the INSERT follows it."""
     with StampedClient(shared_cluster.nodes[0]) as client, StampedClient(shared_cluster.nodes[1]) as other_client:
         timestamp_micros = get_wall_micros()
-        assert get_outcome(client.send_statement(make_delete(720), ConsistencyLevel.SERIAL, timestamp_micros)) != ACKNOWLEDGED
+        first_attempt = client.send_statement(make_delete(720), ConsistencyLevel.SERIAL, timestamp_micros)
+        assert get_outcome(first_attempt) != ACKNOWLEDGED
         client.execute_statement(make_insert(720, "last"), timestamp_micros=timestamp_micros)
         get_outcome(other_client.send_statement(make_delete(720), timestamp_micros=timestamp_micros))
     check_promise(run_statement(shared_cluster, 0, make_select(720)), [("last",)], "the row after the retry")
