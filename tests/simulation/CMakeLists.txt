@@ -35,7 +35,7 @@ add_test(NAME simulation_cql_timestamp_seeds
 add_test(NAME simulation_cql_arrival_seeds
          COMMAND simulate --scenario cql --with merged_segments,no_timestamps,pipelining,faults,lists,list_edits,conditions --first-seed 1 --seed-count 30)
 add_test(NAME simulation_cql_deletion_seeds
-         COMMAND simulate --scenario cql --with conditions,equal_deletions --without counters,lists,explicit_timestamps --first-seed 1 --seed-count 20)
+         COMMAND simulate --scenario cql --with conditions,equal_deletions --without counters,lists --first-seed 1 --seed-count 20)
 add_test(NAME simulation_cql_catalog_seeds
          COMMAND simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2001 --seed-count 80)
 add_test(NAME simulation_cql_tenant_seeds
