@@ -21,3 +21,8 @@ One request per stream until a reply shows a dense range would not suffice: each
 ## Cost
 
 Up to 1.3 KB per status while a peer lags. Release 0.6 ignores the field and names no jumps, so catch-up from or by it stays slow.
+
+## Related report
+
+On release 0.6, a node needed 36 s to become healthy after six minutes of absence beside 1,000 conditional writes per second. With this fix, one run
+with four minutes and 228,000 such writes took 4 s. That run was not repeated without the fix, so the cause is not established.
