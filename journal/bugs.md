@@ -720,3 +720,4 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1550](bugs/K1550-huge-writes-fill-store-reserve.md) | Writes that each store many megabytes fail other tenants' writes on small nodes | open | `StoreBacklogTest.AllowanceCountsTheStoredSizeOfAWrite` |
 | [K1551](bugs/K1551-long-keys-stall-the-loop.md) | Reads of many rows under a long partition key delay other tenants | fixed | `LoopReadTest.AbsentLongKeysCountAsWork` |
 | [K1643](bugs/K1643-tied-removal-shifts-timely-attempt.md) | One update by index overwrites two elements beside a removal with its timestamp | fixed | `DelayedStatementTest.PausedAttemptOfUpdateByIndexSparesElementAfterRemovalWithItsTimestamp`, `UpdateByIndexFollowsRemovalOfItsConnectionWithItsTimestamp` |
+| [K1561](bugs/K1561-large-keyspace-keeps-its-name.md) | The name of a dropped keyspace with thousands of tables stays taken for minutes | open | none |

@@ -20,7 +20,7 @@ Only the last was built.
 ## Design
 
 A register is **retired** if its published descriptor is absent, its acceptor has promised no later revision, and no cache can still hold the object:
-the name never had one, or its last change is 60 s old. `RegisterScanner` omits those, and `RetiredRanges` remembers runs of 16 or more in memory.
+the name never had one, or its last change is 60 s old. `RegisterScanner` omits those, and `RetiredRanges` remembers runs of 4 or more in memory.
 
 A listing first reads as before. If dropped names cut that page short, it asks the very node that answered for the filtered page. That node has every write which
 the read had to see. So small keyspaces cost nothing more, and a node observes its store's writes only once a scan has met 500 retired names.
@@ -47,6 +47,9 @@ Three nodes on the reference WAN, one live table, on four cores of a busy machin
 | The first one after a restart of all nodes | Timeout | 0.5 s | 6.2 s |
 | Listing the tables | The driver cannot connect | It connects | 0.06 to 0.15 s; the first after the restart 3.8 s |
 | `DROP KEYSPACE` from europe | Timeout | Not measured alone | 0.7 s |
+
+The first version remembered only runs of 16. With 9,900 live tables spread among 130,000 dropped names, the runs had 13, and `CREATE TABLE` took 1.6 to 2.6 s at a load
+average near 90. That case was not measured again with runs of 4.
 
 ## Cost
 

@@ -44,3 +44,8 @@ Three nodes with one core and 256 MiB each, 3,000 tables with one row each, besi
 | Its slowest write | 1.2 s | 0.2 s |
 | Until the keyspace's name was free | 46 s | Under 10 s |
 | Peak resident memory | 174 MiB | 123 MiB |
+
+With 30,000 tables on a machine with a load average above 100, none of 10,625 writes failed, the slowest took 1.1 s, and the nodes peaked at 213 MiB. The name was free
+only after 387 s ([K1561](bugs/K1561-large-keyspace-keeps-its-name.md)).
+
+400 truncations of 16 tables left 16 journal entries on each node five minutes later, and `verify` passed.
