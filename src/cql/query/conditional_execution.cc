@@ -90,7 +90,7 @@ class ConditionalExecution final : public Execution {
     declare_accesses(attempt);
     TIDEMARK_CO_RETURN_IF_ERROR(check_declared_accesses(*schema));
     const size_t size_bytes = attempt.condition_set.size() + attempt.mutation.size();
-    if (!work_.try_reserve_state(size_bytes + attempt.mutations.get_index_entry_bytes()))
+    if (!work_.try_reserve_state(size_bytes + attempt.mutations.get_derived_bytes()))
       co_return co_await handle_failure(Outcome::kOverloaded);
     if (std::ranges::any_of(list_rows_, [](const auto& row) { return !row.second; })) co_return co_await read_lists();
     if (size_bytes > kMaxOperationBytes) {

@@ -67,7 +67,7 @@ class MutationSet {
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
   // An estimate of what each replica derives from the mutations: index entries, counter fragments, and each row's copy
   // of its partition key.
-  [[nodiscard]] size_t get_index_entry_bytes() const { return derived_bytes_; }
+  [[nodiscard]] size_t get_derived_bytes() const { return derived_bytes_; }
   [[nodiscard]] const TimestampUse& get_timestamp_use() const { return timestamp_use_; }
   // Such a write needs no check, however late it is. Added list elements are ordered by the request's version.
   [[nodiscard]] bool is_ordered_by_explicit_timestamps() const {

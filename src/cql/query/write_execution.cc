@@ -39,7 +39,7 @@ size_t estimate_held_bytes(MutationSet& mutations, bool is_logged) {
   constexpr size_t kBytesPerPartition = 512;
   constexpr size_t kBytesPerIntent = 512;  // With its reservation.
   constexpr size_t kBytesPerRow = 128;     // In the write buffers of a replica.
-  const size_t size_bytes = mutations.get_size_bytes() + mutations.get_index_entry_bytes();
+  const size_t size_bytes = mutations.get_size_bytes() + mutations.get_derived_bytes();
   if (mutations.get_row_count() <= 1) return size_bytes;
   const size_t partition_count = mutations.get_partitions().size();
   const size_t intent_count = is_logged && partition_count > 1 ? std::min(partition_count, kShardCount) : 0;
