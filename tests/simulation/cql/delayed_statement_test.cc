@@ -873,6 +873,44 @@ TEST_F(UncertainArrivalTest, EditByIndexFollowsAssignmentOfItsConnection) {
   EXPECT_THAT(read_column("l"), ElementsAre(0, 3, 4));
 }
 
+// The intervals of all writes overlap, and so do their cells, but each order gives the same data. Unlike
+// test_bulk_load_of_several_connections_succeeds, this has no stall besides the pause, so no write may be shed.
+TEST_F(UncertainArrivalTest, BulkLoadOfSeveralConnectionsSucceedsAtTheFirstAttempt) {
+  constexpr int kRowCount = 40;
+  execute_statement(
+      "CREATE TABLE {table}_bulk (k int, c int, a int STATIC, members set<int> STATIC, PRIMARY KEY (k, c))");
+  Client& other_client = workload_.clients.emplace_back(servers_, client_.options);
+  simulator_.run_for(2s);
+  execute_statement("SELECT c FROM {table}_bulk WHERE k = {key}", kEurope);
+  ASSERT_TRUE(other_client.is_connected_to_all());
+  const size_t first_call_index = calls_.size();
+  pause_node(kEurope, 200ms);
+  simulator_.run_for(100ms);
+  for (int index = 0; index < kRowCount; ++index) {
+    Client& client = index % 2 == 0 ? client_ : other_client;
+    for (const std::string& text :
+         {fmt::format("INSERT INTO {{table}}_bulk (k, c, a) VALUES ({{key}}, {}, 1)", index),
+          fmt::format("UPDATE {{table}}_bulk SET members = members + {{{}}} WHERE k = {{key}}", index)}) {
+      Call& call = calls_.emplace_back();
+      call.request = make_request(text);
+      call.request.timestamp_micros.reset();
+      call.stamping = Call::Stamping::kOmitted;
+      ++running_count_;
+      client.start_call(call, client.find_connection(NodeId{kEurope + 1}), [this] { --running_count_; });
+    }
+    simulator_.run_for(2ms);
+  }
+  wait_for_calls();
+  for (size_t index = first_call_index; index < calls_.size(); ++index) {
+    const Call& call = calls_[index];
+    EXPECT_EQ(call.get_outcome(), Outcome::kSuccess) << call.describe_call();
+    EXPECT_EQ(call.attempts.size(), 1) << call.describe_call();
+  }
+  const Call& read = run_attempt(kEurope, make_request("SELECT c FROM {table}_bulk WHERE k = {key}"));
+  ASSERT_NE(read.find_result(), nullptr) << read.describe_call();
+  EXPECT_EQ(read.find_result()->rows.size(), kRowCount);
+}
+
 TEST_F(UncertainArrivalTest, WriteSucceedsBesideStoppedReplica) {
   cluster_.nodes[kWest]->crash_node(/*loses_power=*/false);
   pause_node(kEurope, 300ms);
