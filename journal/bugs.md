@@ -439,7 +439,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K584](bugs/K584-timely-writes-block-late-ones.md) | Timely writes block the late ones that they wait for | fixed | `AdmissionControlTest.RequestsThatPassALateOneAndWaitForItDoNotBlockIt` |
 | [K600](bugs/K600-condition-skips-earlier-batch.md) | A condition sees a plain write without the logged batch that precedes it | fixed | `tests/regression/conditional_writes/test_condition_skips_earlier_batch.py` |
 | [K601](bugs/K601-conditional-write-denied-after-grant.md) | A node that has missed a grant denies a conditional write | fixed | `tests/regression/tenant_isolation/test_conditional_write_after_grant.py` |
-| [K630](bugs/K630-undecided-epoch-refuses-writes.md) | An undecided timestamp epoch refuses writes | open | None yet |
+| [K630](bugs/K630-undecided-epoch-refuses-writes.md) | An undecided timestamp epoch refuses writes | open | `RequestStartTest.SlowDecisionOfALowerLeadRefusesNoTimestamp` |
 | [K631](bugs/K631-series-of-changes-fails-write.md) | A series of schema changes fails a concurrent write | fixed | `FinalizedSchemaRaceTest.SeriesOfAlterationsPausesForWrites`, `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write` |
 | [K640](bugs/K640-superseded-write-missed-by-condition.md) | A late write is acknowledged although a conditional write has missed it | fixed | `tests/regression/conditional_writes/test_superseded_write.py`, `WriteConflictTest.ConditionalWriteIsNoSuccessor` |
 | [K760](bugs/K760-superseded-write-skips-lease.md) | A superseded write is acknowledged while the home replica still serves the old value | fixed | `LateWriteTest.SupersededWriteOutlastsLeaseOfHomeReplica` |
@@ -524,7 +524,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F25](bugs/F25-dropped-role-locks-out-successor.md) | A dropped role's connections lock out a new role of its name | fixed | `tests/integration/test_tenant_isolation.py::test_connections_of_dropped_role_do_not_count_for_its_successor` |
 | [F26](bugs/F26-failed-logins-delay-other-hosts.md) | One host's failed logins delay the logins of other hosts | fixed | `PasswordServiceTest.*` |
 | [F27](bugs/F27-restore-into-mixed-cluster.md) | A restore into a mixed cluster breaks counter tables | fixed | `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target`, `ArchiverTest.LabelAndManifestNameTheClusterFormat`, |
-| [F28](bugs/F28-restore-at-ignores-wall-offset.md) | `restore --at` restores another instant after a step of the wall clocks | fixed | `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes` |
+| [F28](bugs/F28-restore-at-ignores-wall-offset.md) | `restore --at` restores another instant after a step of the wall clocks | fixed | `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes`; `ArchiverTest.TimeWithoutArchivedWallOffsetIsExactOrRefused` has the expected failure |
 | [F29](bugs/F29-imported-cells-beat-small-timestamps.md) | Imported cells beat writes with small `USING TIMESTAMP` values | partly fixed | `tests/regression/imports/test_import_beside_small_timestamps.py` |
 | [F30](bugs/F30-previous-command-drops-schema-fields.md) | The previous release's commands drop schema fields | fixed | `tests/upgrade/test_backup_releases.py::test_finalized_cluster_refuses_the_previous_commands`, `RequestFormatTest` |
 | [F31](bugs/F31-backup-completes-unfinished-restore.md) | A backup holds a half-restored keyspace as complete | fixed | `tests/regression/backup/test_backup_during_restore.py` |
@@ -622,13 +622,13 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1304](bugs/K1304-attempt-during-alteration-gets-new-ttl.md) | A delayed attempt of a write that overlapped `ALTER TABLE` gets the new default TTL | partly fixed | `DelayedStatementTest.WriteDuringAlterationKeepsItsFirstDefaultTtl`, `WriteConflictTest.LowerAttemptWithAnotherTtlConflicts`; `DelayedStatementTest.AttemptOfIsolatedNodeKeepsAcknowledgedDefaultTtl` is an expected failure |
 | [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | fixed | `DelayedStatementTest.PipelinedUpdatesByIndexNearExpirySucceed` |
 | [K1320](bugs/K1320-drop-during-round-hides-expired-history.md) | A `DROP KEYSPACE` during a round hides expired history | fixed | `ArchiverTest.DropDuringARoundDoesNotHideExpiredHistory` |
-| [K1321](bugs/K1321-oldest-wall-offset-covers-earlier-times.md) | `restore --at` applies the oldest remembered wall offset to all earlier times | partly fixed | `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous` |
+| [K1321](bugs/K1321-oldest-wall-offset-covers-earlier-times.md) | `restore --at` applies the oldest remembered wall offset to all earlier times | partly fixed | `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous`; `ArchiverTest.TimeBetweenForgottenStepsIsExactOrRefused` has the expected failure |
 | [K1322](bugs/K1322-import-cannot-repair-cells-of-previous-release.md) | `import copy` cannot finish a backfill table that release 0.6 began | partly fixed | `tests/upgrade/test_import_releases.py` |
 | [K1323](bugs/K1323-first-archive-reports-gap-of-earlier-drop.md) | The first `archive --once` fails for a keyspace that was dropped before it | fixed | `ExpiredDropTest` |
 | [K1324](bugs/K1324-restore-shifts-ttls-by-wall-offset.md) | A restore shortens TTLs by the difference of two clusters' wall offsets | partly fixed | `tests/regression/backup/test_restore_across_wall_offsets.py` |
-| [K1325](bugs/K1325-accepted-loss-before-first-round.md) | `repair --accept-loss` before a keyspace's first round leaves no gap | partly fixed | `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `ArchiverTest.AcceptedLossBeforeTheCreationIsNoGap` |
-| [K1326](bugs/K1326-retention-change-before-first-round.md) | A raised retention discards the restore points of a keyspace without a round | partly fixed | `EarlyRetentionChangeTest`, `KeyspaceTest.FirstHistoryChangeRecordsTheInitialRetention` |
-| [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | open | none; the window is half a version lead, so a cluster test would depend on timing |
+| [K1325](bugs/K1325-accepted-loss-before-first-round.md) | `repair --accept-loss` before a keyspace's first round leaves no gap | partly fixed | `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `ArchiverTest.AcceptedLossBeforeTheCreationIsNoGap`; `RecoveryGapTest` has the expected failure |
+| [K1326](bugs/K1326-retention-change-before-first-round.md) | A raised retention discards the restore points of a keyspace without a round | partly fixed | `EarlyRetentionChangeTest`, `KeyspaceTest.FirstHistoryChangeRecordsTheInitialRetention`; `ArchiverTest.SeriesStartsAtTheCreationAfterUnrecordedRetentionChange` has the expected failure |
+| [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | open | `ArchiverTest.TableCreatedJustAfterTheTimeIsAbsent` |
 | [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | partly fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval` |
 | [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneThatAwaitsSync` |
 | [K1308](bugs/K1308-own-write-refuses-unstamped-successor.md) | After a stall, a list edit without a timestamp is refused because of its own connection | fixed | `UncertainArrivalTest.EditByIndexFollowsAssignmentOfItsConnection` |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester (a model)
-- **Test:** `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes`
+- **Test:** `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes`; `ArchiverTest.TimeWithoutArchivedWallOffsetIsExactOrRefused` has the expected failure
 
 ## Symptom
 

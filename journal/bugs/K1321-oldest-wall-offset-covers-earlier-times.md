@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous`
+- **Test:** `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous`; `ArchiverTest.TimeBetweenForgottenStepsIsExactOrRefused` has the expected failure
 
 ## Symptom
 

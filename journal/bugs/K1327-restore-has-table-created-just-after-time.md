@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** a tester (a model)
-- **Test:** none; the window is half a version lead, so a cluster test would depend on timing
+- **Test:** `ArchiverTest.TableCreatedJustAfterTheTimeIsAbsent`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** `test_slow_writes_of_cluster_record_fail_no_request`, while every new cluster changed its version lead
-- **Test:** None yet
+- **Test:** `RequestStartTest.SlowDecisionOfALowerLeadRefusesNoTimestamp`
 - **Known issue:** If the cluster record takes seconds to store while the version lead changes, as just after `upgrade finalize`, writes fail without effect until that change is decided.
 
 ## Symptom

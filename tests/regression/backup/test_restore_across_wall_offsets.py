@@ -8,7 +8,11 @@ from datetime import datetime
 from pathlib import Path
 from unittest import mock
 
+import pytest
+
 from support.cluster import REPLICATION, LocalCluster, open_cluster
+from support.exports import export_node
+from support.promises import check_promise, mark_open_bug
 from support.rows import read_rows
 from support.waiting import wait_until
 from support.wall_clock import WallClock
@@ -18,7 +22,10 @@ TTL_SECONDS = 2000
 TOLERANCE_SECONDS = 300
 
 
-def test_restored_values_keep_their_ttls(cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.fixture(scope="module")
+def copy_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Contains `backup` and `export`, which are copies of one source."""
+    tmp_path = tmp_path_factory.mktemp("wall_offsets")
     wall_clock = WallClock(tmp_path)
     wall_clock.set_offset(-STEP_SECONDS)
     with open_cluster(tmp_path / "source") as source:
@@ -40,8 +47,22 @@ def test_restored_values_keep_their_ttls(cluster: LocalCluster, tmp_path: Path) 
         session.execute(f"INSERT INTO shop.carts (k, c, v, m) VALUES (1, 2, 3, {{4: 5}}) USING TTL {TTL_SECONDS}")
         session.execute("UPDATE shop.carts SET s = 6 WHERE k = 1")
         source.run_admin("backup", "--dir", tmp_path / "backup", "--keyspace", "shop")
-    cluster.run_admin("restore", "--dir", tmp_path / "backup")
+        assert read_rows(session, "SELECT v, s FROM shop.carts") == [(3, 6)]
+        export_node(source, 0, tmp_path / "export")
+    return tmp_path
+
+
+def test_restored_values_keep_their_ttls(copy_directory: Path, cluster: LocalCluster) -> None:
+    cluster.run_admin("restore", "--dir", copy_directory / "backup")
     session = cluster.connect_node(0)
     assert read_rows(session, "SELECT c, v, m[4], s, ttl(s) FROM shop.carts") == [(2, 3, 5, 6, None)]
     [(ttl_seconds,)] = read_rows(session, "SELECT ttl(v) FROM shop.carts")
     assert abs(ttl_seconds - TTL_SECONDS) < TOLERANCE_SECONDS
+
+
+@mark_open_bug("K1324")
+def test_exported_values_keep_their_ttls(copy_directory: Path, cluster: LocalCluster) -> None:
+    cluster.run_admin("restore", "--dir", copy_directory / "export", "--keyspace", "shop")
+    session = cluster.connect_node(0)
+    assert read_rows(session, "SELECT s FROM shop.carts") == [(6,)]
+    check_promise(read_rows(session, "SELECT v FROM shop.carts"), [(3,)], "the value whose TTL has not ended")

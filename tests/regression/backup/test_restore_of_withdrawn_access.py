@@ -7,7 +7,7 @@ import pytest
 from support.backups import run_transfer
 from support.cluster import LocalCluster, open_cluster
 from support.item_table import create_item_table, run_statement, start_item_cluster
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.releases import start_unfinalized_cluster
 
 ROLES = ["demoted", "dropped", "kept", "revoked"]
@@ -81,6 +81,20 @@ def test_second_restore_into_new_cluster_returns_no_access(
 
     expected_readers = [] if is_in_later_backup else ["demoted", "kept"]
     check_promise(list_readers(new_cluster, "app"), expected_readers, "the readers after the second restore")
+
+
+@mark_open_bug("K383")
+def test_first_restore_into_new_cluster_returns_no_access(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    with open_cluster(tmp_path / "source") as source:
+        start_item_cluster(source, auth=True)
+        back_up_roles(source, tmp_path / "backup")
+        withdraw_access(source)
+    new_cluster.start(auth=True, loop_count=1, memory_mib=256)
+
+    run_transfer(new_cluster, "restore", tmp_path / "backup")
+
+    withdrawn_readers = set(list_readers(new_cluster, "app")) - {"demoted", "kept"}
+    check_promise(withdrawn_readers, set(), "the restored readers whose access was withdrawn")
 
 
 def test_withdrawn_access_stays_withdrawn_before_finalization(new_cluster: LocalCluster, tmp_path: Path) -> None:

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from support.cluster import LocalCluster
 from support.imports import open_migration
+from support.promises import check_promise, mark_open_bug
 from support.rows import read_rows
 
 TABLE = "parcels (id int PRIMARY KEY, status text, events list<int>) WITH tombstone_gc = {'mode': 'disabled'}"
@@ -34,3 +35,16 @@ def test_writes_with_small_timestamps_beat_imported_cells(cluster: LocalCluster,
             99_000 < migration.target.execute("SELECT ttl(status) FROM shop.parcels WHERE id = 4").one()[0] <= 100_000
         )
         migration.run_step("compare")
+
+
+@mark_open_bug("F29")
+def test_write_with_timestamp_zero_beats_imported_cell(cluster: LocalCluster, tmp_path: Path) -> None:
+    """The new value is the greater one, so it also wins a tie of timestamps."""
+    with open_migration(cluster, tmp_path / "source", TABLE) as migration:
+        migration.source.execute("INSERT INTO shop.parcels (id, status) VALUES (0, 'loaded') USING TIMESTAMP 0")
+        migration.run_step("begin")
+        migration.run_step("copy")
+        select = "SELECT status FROM shop.parcels WHERE id = 0"
+        assert read_rows(migration.target, select) == [("loaded",)]
+        migration.target.execute("UPDATE shop.parcels USING TIMESTAMP 0 SET status = 'shipped' WHERE id = 0")
+        check_promise(read_rows(migration.target, select), [("shipped",)], "the value after the update")

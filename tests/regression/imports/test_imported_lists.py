@@ -11,7 +11,7 @@ import pytest
 from support.backups import start_admin_command
 from support.cluster import LocalCluster
 from support.imports import Migration, open_migration
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.rows import read_rows
 from support.waiting import wait_until
 
@@ -72,3 +72,13 @@ def test_compare_reports_append_that_spans_the_whole_copy(migration: Migration) 
     migration.target.execute(APPEND)
     result = migration.cluster.run_admin(*migration.make_arguments("compare", "--json"), check=False)
     check_promise((result.returncode, json.loads(result.stdout)["differing_row_count"]), (1, 1), "the comparison")
+
+
+@mark_open_bug("K17")
+def test_append_that_spans_the_whole_copy_is_stored_once(migration: Migration) -> None:
+    migration.source.execute(APPEND)
+    migration.run_step("copy")
+    expected_rows = read_rows(migration.source, SELECT_STOPS)
+    assert read_rows(migration.target, SELECT_STOPS) == expected_rows
+    migration.target.execute(APPEND)
+    check_promise(read_rows(migration.target, SELECT_STOPS), expected_rows, "the lists after the delayed half")

@@ -18,6 +18,7 @@
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
 #include "support/memory_store.h"
+#include "support/open_bugs.h"
 #include "support/task_queue.h"
 #include "support/temporary_directory.h"
 
@@ -192,6 +193,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
     const auto shard_id = static_cast<ShardId>(request.shard());
     backup::ArchiveReadReply reply;
     reply.set_clock_micros(now_micros);
+    reply.set_recovery_number(recovery_number);
     reply.set_is_waiting(request.min_closed_micros() + 10 * kSecond > now_micros);
     if (reply.is_waiting()) return reply;
     store_.set_purge_horizon(shard_id, now_micros - 20 * kSecond);
@@ -215,6 +217,7 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
   cluster::ClusterRecord record;
   std::optional<format::FormatGate> format_gate{format::kFormat6};
   int movable_part_count = 0;
+  uint64_t recovery_number = 0;  // Of every shard.
   std::function<absl::Status(const backup::ArchiveReadRequest&)> before_read;
   std::function<void()> after_enforcement;
 
@@ -473,6 +476,25 @@ TEST_F(ArchiverTest, TimeBeforeTheOldestRememberedEpochIsAmbiguous) {
   EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b"}));
 }
 
+// K1321. The cluster has forgotten the epochs of a step and of its reversal.
+TEST_F(ArchiverTest, TimeBetweenForgottenStepsIsExactOrRefused) {
+  constexpr int64_t kStepMicros = -8'000'000;
+  cluster_.change_wall_offset(kStepMicros);
+  cluster_.now_micros += 50 * kSecond;
+  const ClockMicros wall_micros = write_row("a") - kStepMicros;
+  cluster_.now_micros += kSecond;
+  write_row("later");
+  for (int index = 0; index < 2; ++index) {
+    cluster_.now_micros += 50 * kSecond;
+    cluster_.change_wall_offset(0);
+  }
+  cluster_.record.mutable_timestamp_schedule()->mutable_epochs()->DeleteSubrange(0, 3);
+  run_rounds(1);
+  ASSERT_EQ(restore_keys(wall_micros + kStepMicros, /*is_cluster_time=*/true).value(), Keys({"a"}));
+  const absl::StatusOr<Keys> keys = restore_keys(wall_micros);
+  test::expect_open_bug("K1321", !keys.ok() || *keys == Keys({"a"}));
+}
+
 // K1323. The parameter is whether a round precedes the creation of the dropped keyspace.
 class ExpiredDropTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
 
@@ -509,6 +531,24 @@ TEST_F(ArchiverTest, AcceptedLossBeforeTheCreationIsNoGap) {
   EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
 }
 
+// The parameter is whether the keyspace's first round precedes the recovery.
+class RecoveryGapTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RecoveryGapTest, RecoveryAfterTheCreationIsAGap) {
+  const backup::Schema schema = std::exchange(cluster_.schema, {});
+  run_rounds(1);
+  cluster_.schema = schema;
+  cluster_.schema.mutable_keyspaces(0)->mutable_statement_times()->set_creation_micros(cluster_.now_micros);
+  if (GetParam()) run_rounds(1);
+  write_row("a");
+  ++cluster_.recovery_number;
+  const bool has_gap = !run_rounds(1).gaps.empty();
+  if (!GetParam()) return test::expect_open_bug("K1325", has_gap);
+  EXPECT_TRUE(has_gap);
+}
+
+INSTANTIATE_TEST_SUITE_P(EarlierRound, RecoveryGapTest, testing::Bool());
+
 // K1326. The parameter is whether the keyspace is dropped.
 class EarlyRetentionChangeTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
 
@@ -527,6 +567,16 @@ TEST_P(EarlyRetentionChangeTest, SeriesStartsAtTheCreation) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Dropped, EarlyRetentionChangeTest, testing::Bool());
+
+TEST_F(ArchiverTest, SeriesStartsAtTheCreationAfterUnrecordedRetentionChange) {
+  const ClockMicros time_micros = write_row("a");
+  cluster_.change_retention(1200, /*is_recorded=*/false);
+  ASSERT_EQ(run_rounds(4).pending_keyspace_count, 0);
+  const ClockMicros last_micros = write_row("b");
+  run_rounds(1);
+  ASSERT_EQ(restore_keys(last_micros).value(), Keys({"a", "b"}));
+  test::expect_open_bug("K1326", restore_keys(time_micros).ok());
+}
 
 // F33.
 TEST_F(ArchiverTest, BlocksHaveTheTimeOfTheRestore) {
@@ -739,6 +789,23 @@ TEST_P(WallClockStepTest, TimesAreWallTimesAndAmbiguousOnesAreRefused) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, WallClockStepTest, testing::Values(-100, 8, 100));
 
+// Release 0.6 stores no wall offsets in a series.
+TEST_F(ArchiverTest, TimeWithoutArchivedWallOffsetIsExactOrRefused) {
+  constexpr int64_t kStepMicros = 8'000'000;
+  cluster_.change_wall_offset(kStepMicros);
+  cluster_.now_micros += 100 * kSecond;
+  const ClockMicros wall_micros = write_row("a") - kStepMicros;
+  run_rounds(1);
+  ASSERT_EQ(restore_keys(wall_micros).value(), Keys({"a"}));
+  backup::Series series = store_.list_series("shop").value().at(0);
+  series.clear_wall_offsets();
+  series.clear_wall_offsets_end_micros();
+  ASSERT_TRUE(store_.write_series(series).ok());
+  ASSERT_EQ(restore_keys(wall_micros + kStepMicros, /*is_cluster_time=*/true).value(), Keys({"a"}));
+  const absl::StatusOr<Keys> keys = restore_keys(wall_micros);
+  test::expect_open_bug("F28", !keys.ok() || *keys == Keys({"a"}));
+}
+
 // K1181. The cluster time is 5 ms ahead of the epoch's offset, and acknowledges a write as it passes its version.
 TEST_F(ArchiverTest, TimeSeparatesAcknowledgedFromLaterWritesDespiteDrift) {
   constexpr ClockMicros kLeadMicros = 30'000;
@@ -748,6 +815,21 @@ TEST_F(ArchiverTest, TimeSeparatesAcknowledgedFromLaterWritesDespiteDrift) {
   write_row("later");
   run_rounds(1);
   EXPECT_EQ(restore_keys(wall_micros).value(), Keys({"acknowledged"}));
+}
+
+// A table's first generation starts at the clock reading of its CREATE, without the version lead.
+TEST_F(ArchiverTest, TableCreatedJustAfterTheTimeIsAbsent) {
+  constexpr ClockMicros kLeadMicros = 30'000;
+  cluster_.record.mutable_timestamp_schedule()->mutable_epochs(0)->set_lead_micros(kLeadMicros);
+  const ClockMicros creation_micros = cluster_.now_micros += kSecond;
+  auto& generation_start = *cluster_.schema.mutable_tables(0)->mutable_generation_start();
+  generation_start.set_generation(1);
+  generation_start.set_clock_micros(creation_micros);
+  cluster_.now_micros += kSecond;
+  run_rounds(1);
+  ASSERT_EQ(get_refusal(creation_micros - kLeadMicros), "no table");
+  ASSERT_THAT(restore_keys(creation_micros + kLeadMicros).value(), IsEmpty());
+  test::expect_open_bug("K1327", get_refusal(creation_micros - 5'000) == "no table");
 }
 
 // K951.

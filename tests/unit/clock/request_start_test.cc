@@ -4,6 +4,7 @@
 
 #include "clock/epoch_planner.h"
 #include "clock/version_clock.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::clock {
 namespace {
@@ -126,6 +127,15 @@ TEST(RequestStartTest, TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient)
   reference.measured_wall_offsets = {-2s, 30s};
   EXPECT_EQ(get_verdict(reference, 2s), TimestampVerdict::kWallClockStep);
   EXPECT_EQ(get_verdict(reference, 4s), TimestampVerdict::kTooNew);
+}
+
+// Deciding the epoch takes two writes of the cluster record, of 4 s each.
+TEST(RequestStartTest, SlowDecisionOfALowerLeadRefusesNoTimestamp) {
+  const TimestampSchedule schedule = convert_schedule(propose_translation({.lead = 30ms}));
+  ASSERT_EQ(schedule.proposed_count, 1);
+  ASSERT_EQ(get_verdict(make_reference(schedule), 0s), TimestampVerdict::kAccepted);
+  test::expect_open_bug(
+      "K630", get_verdict(make_reference(schedule, kNowMicros + 8s / 1us), 0s) == TimestampVerdict::kAccepted);
 }
 
 TEST(RequestStartTest, TimestampsThatAStepHasSkippedStayRefused) {

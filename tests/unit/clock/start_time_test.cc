@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/open_bugs.h"
+
 namespace tidemark::clock {
 namespace {
 
@@ -37,6 +39,12 @@ TEST(StartTimeTest, MissingOrOutdatedMeasurementNeedsConfirmation) {
   for (const ClockMicros measured_micros : {ClockMicros{0}, kStopMicros - kHourMicros}) {
     EXPECT_EQ(choose_time(kWallMicros, measured_micros), StartTime(TimeJump{kStopMicros, kWallMicros}));
   }
+}
+
+// The outage took no time, and all wall clocks are 5 minutes ahead. A reboot leaves no measurement.
+TEST(StartTimeTest, WallClocksAheadAfterRebootDoNotAdvanceTheTime) {
+  constexpr ClockMicros kWallMicros = kStopMicros + kHourMicros / 12;
+  test::expect_open_bug("K13", choose_time(kWallMicros, /*measured_micros=*/0) != StartTime(kWallMicros));
 }
 
 }  // namespace
