@@ -713,7 +713,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1641](bugs/K1641-reversed-retries-undo-tied-write.md) | Retries in reverse order undo an acknowledged write with their timestamp | fixed | `DelayedStatementTest.ReversedRetriesDoNotUndoWriteWithTheirTimestamp` |
 | [K1642](bugs/K1642-waiting-attempt-gets-new-default-ttl.md) | A timely attempt that waits for `ALTER TABLE` gives an acknowledged value the new default TTL | fixed | `DelayedStatementTest.AttemptBehindAlterationKeepsFirstDefaultTtl`, `AttemptWithExplicitTimestampKeepsFirstDefaultTtl` |
 | [K1604](bugs/K1604-waiting-writes-hold-the-window.md) | Pipelined requests deadlock for 7 s on an idle node | fixed | `PipeliningTest.WritesThatWaitForAnEarlierRequestHoldNoWriteWindow` |
-| [K1605](bugs/K1605-write-behind-refused-use.md) | A write behind a refused `USE` enters the previous keyspace | fixed | `PipeliningTest.WriteBehindRefusedUseEntersNoOtherKeyspace` |
+| [K1605](bugs/K1605-write-behind-refused-use.md) | A write behind a refused USE enters the previous keyspace | fixed | `RefusedUseTest.WriteBehindItEntersNoOtherKeyspace` |
 | [K1548](bugs/K1548-waiting-request-blocks-its-predecessor.md) | A request that waits for its connection holds the admission that its predecessor needs | fixed | `PipelinedAdmissionTest.WaitingRequestDoesNotBlockTheEarlierOnesOfItsConnection` |
 | [K1549](bugs/K1549-repeated-partition-key-is-not-counted.md) | Writes of many rows under a long partition key exceed the memory limit | fixed | `AmplifiedWriteTest.PartitionKeyCountsForEachRow` |
 | [L28](bugs/L28-hot-counter-overloaded-during-fold.md) | A hot counter gets `Overloaded` while it is folded | fixed | `CounterFoldTest.ReadCostDoesNotDependOnUnfoldedTime` |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model, in the trace of [K1604](K1604-waiting-writes-hold-the-window.md)
-- **Test:** `PipeliningTest.WriteBehindRefusedUseEntersNoOtherKeyspace`
+- **Test:** `RefusedUseTest.WriteBehindItEntersNoOtherKeyspace`
 
 ## Symptom
 
@@ -14,11 +14,14 @@ A failed `USE` left the keyspace unchanged. The simulation's clients knew that, 
 
 ## Fix
 
-After a `USE` that fails for a fault or overload, the connection has no keyspace, so unqualified names get `Invalid` until the next `USE`. A `USE` is never shed on arrival,
+After a `USE` of another keyspace that fails for a fault or overload, the requests behind it have no keyspace, and the connection closes once they are answered. A `USE` is never shed on arrival,
 because that path has no request. An invalid or unauthorized one keeps the keyspace, as in Cassandra.
+
+The first version kept the connection open without a keyspace, even if the `USE` named the current one. A tester (a model) found that this broke a stock Python session for good
+after one pause: the driver repeats the `USE` on another node, and believes that the first connection still has its keyspace.
 
 Refusing only the requests that have arrived would miss those on their way, which look like requests sent after the answer.
 
 ## Cost
 
-A client that continues in its previous keyspace after such an error must select it again.
+Requests that were on their way on that connection get no answer.

@@ -262,6 +262,14 @@ bool ClientRequest::try_order_write(const Version& version, std::span<const uint
   return !is_inverted_;
 }
 
+bool ClientRequest::may_change_keyspace() const {
+  const UseKeyspace* use = statement != nullptr ? find_use_statement(*statement) : nullptr;
+  if (use == nullptr && (statement != nullptr || !is_use_frame(*client, opcode, get_body()))) return false;
+  if (is_blocked(Stage::kParsing)) return true;  // By an earlier USE.
+  const std::string& keyspace = *get_context().keyspace;
+  return use != nullptr ? use->keyspace != keyspace : !is_use_of_keyspace(opcode, get_body(), keyspace);
+}
+
 void ClientRequest::finish_request(const absl::Status& status, size_t response_bytes) {
   LoopState& loop = client->loop;
   const MonotonicTime now = loop.scheduler.get_time();
@@ -292,10 +300,11 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
     if (use != nullptr && status.ok()) result.keyspace = use->keyspace;
     result.object_exists = status.ok() || get_error_code(status) == ErrorCode::kAlreadyExists;
   }
-  // The client may already have sent requests for the new keyspace, which must not run in the previous one.
-  if (!status.ok() && is_transient_error(status) &&
-      (statement != nullptr ? find_use_statement(*statement) != nullptr : is_use_frame(*client, opcode, get_body()))) {
+  // The client may already have sent requests for the new keyspace, which must not run in the previous one. Its driver
+  // takes that one to be still selected, and selects it again on a new connection.
+  if (!status.ok() && is_transient_error(status) && may_change_keyspace()) {
     result.keyspace.emplace();
+    client->has_failed = true;
   }
   has_footprint_ = true;
   client->sequencer.remove_request(sequence_id_, result);

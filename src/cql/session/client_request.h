@@ -113,6 +113,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   [[nodiscard]] std::shared_ptr<TenantMemory> get_tenant_memory() const override;
   Task bind_to_step(Task task);
   void begin_sequencer_wait();
+  [[nodiscard]] bool may_change_keyspace() const;
   void finish_request(const absl::Status& status, size_t response_bytes);
 
   const RequestSequencer::RequestId sequence_id_;

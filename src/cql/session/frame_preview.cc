@@ -1,6 +1,9 @@
 #include "cql/session/frame_preview.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 
 #include "cql/protocol/request.h"
 #include "cql/session/statement_store.h"
@@ -75,6 +78,16 @@ bool is_use_frame(ClientState& client, Opcode opcode, std::string_view body) {
     if (statement != nullptr && (*statement)->dml == nullptr) footprint.add_statement(**statement);
   }
   return footprint.selects_keyspace;
+}
+
+bool is_use_of_keyspace(Opcode opcode, std::string_view body, std::string_view keyspace) {
+  constexpr size_t kMaxTextBytes = 256;
+  if (opcode != Opcode::kQuery || peek_query_text(body).size() > kMaxTextBytes) return false;
+  const std::string text(peek_query_text(body));
+  const std::string statement(absl::StripAsciiWhitespace(absl::StripSuffix(text, ";")));
+  if (!absl::StartsWithIgnoreCase(statement, "USE ")) return false;
+  const std::string name = statement.substr(4);
+  return name == '"' + std::string(keyspace) + '"' || absl::AsciiStrToLower(name) == keyspace;
 }
 
 bool is_topology_query(Opcode opcode, std::string_view body) {

@@ -17,6 +17,9 @@ bool is_write_frame(ClientState& client, Opcode opcode, std::string_view body);
 // Whether the statement frame is known to be a USE.
 bool is_use_frame(ClientState& client, Opcode opcode, std::string_view body);
 
+// Whether the frame is a query that is known to be a USE of `keyspace`, in the forms that drivers send.
+bool is_use_of_keyspace(Opcode opcode, std::string_view body, std::string_view keyspace);
+
 // Whether the frame is a query of the keyspace `system`, which describes the nodes. A driver sends such a query beside
 // its application's requests, and closes the connection if it fails. So no stall or backlog refuses it.
 bool is_topology_query(Opcode opcode, std::string_view body);

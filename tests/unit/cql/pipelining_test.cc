@@ -94,26 +94,40 @@ TEST_F(PipeliningTest, EveryKindOfRequestFollowsASlowUse) {
   EXPECT_EQ(count_rows("heavy.items"), 1);
 }
 
-// K1605. The second case has an earlier USE that is answered after the refusal.
-TEST_F(PipeliningTest, WriteBehindRefusedUseEntersNoOtherKeyspace) {
-  const auto send_query = [this](StreamId stream_id, std::string_view text, Admission admission = Admission::kAccept) {
-    session_->receive_bytes(encode_request(stream_id, Opcode::kQuery, encode_query_body(text)), admission);
-  };
-  for (const bool has_pending_use : {false, true}) {
+// K1605. The keyspace is "heavy", and the first USE of the parameter, if any, is answered after the second is refused.
+class RefusedUseTest : public PipeliningTest, public testing::WithParamInterface<std::pair<std::string, std::string>> {
+ protected:
+  void send_refused_use_and_write() {
+    const auto send_query = [this](StreamId stream_id, std::string_view text, Admission admission) {
+      session_->receive_bytes(encode_request(stream_id, Opcode::kQuery, encode_query_body(text)), admission);
+    };
+    const auto& [pending_use, refused_use] = GetParam();
     run_pipeline({make_query("USE heavy")});
-    if (has_pending_use) send_query(0, pad_text("USE heavy"));
-    send_query(1, "USE light", Admission::kRefuseLater);
-    send_query(2, "INSERT INTO items (id) VALUES (1)");
+    if (!pending_use.empty()) send_query(0, pad_text(pending_use), Admission::kAccept);
+    send_query(1, refused_use, Admission::kRefuseLater);
+    send_query(2, "INSERT INTO items (id) VALUES (1)", Admission::kAccept);
     cluster.run_for(2s);
-    std::vector<TestFrame> frames = await_frames(*session_);
-    std::ranges::sort(frames, {}, &TestFrame::stream_id);
-    ASSERT_EQ(frames.size(), has_pending_use ? 3 : 2);
-    EXPECT_THAT(frames.back().body, HasSubstr("No keyspace has been specified"));
-    EXPECT_EQ(count_rows("heavy.items"), 0) << "has_pending_use=" << has_pending_use;
+    await_frames(*session_);
   }
-  run_pipeline({make_query("USE light"), make_query("INSERT INTO items (id) VALUES (1)")});
-  EXPECT_EQ(count_rows("light.items"), 1);
+
+  int64_t count_rows_on_new_session(std::string_view table) {
+    session_ = open_session();
+    return count_rows(std::string(table));
+  }
+};
+
+TEST_P(RefusedUseTest, WriteBehindItEntersNoOtherKeyspace) {
+  send_refused_use_and_write();
+  const bool keeps_keyspace = GetParam().first.empty() && GetParam().second != "USE light";
+  EXPECT_EQ(session_->is_finished(), !keeps_keyspace);
+  EXPECT_EQ(count_rows_on_new_session("heavy.items"), keeps_keyspace ? 1 : 0);
+  EXPECT_EQ(count_rows_on_new_session("light.items"), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Keyspaces, RefusedUseTest,
+                         testing::Values(std::pair("", "USE light"), std::pair("USE heavy", "USE light"),
+                                         std::pair("USE light", "USE heavy"), std::pair("", "use Heavy;"),
+                                         std::pair("", "USE \"heavy\"")));
 
 // K1604. The request that they wait for could itself be queued behind the other write.
 TEST_F(PipeliningTest, WritesThatWaitForAnEarlierRequestHoldNoWriteWindow) {
