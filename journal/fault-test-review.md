@@ -378,7 +378,7 @@ The same model read the last two changes of `test_uncertain_arrival.py` before `
 | `ReplicaClocksExposeSuspendedMachine` | Stricter. The original case is unchanged. The planted bug now runs without hardware times, and has its own control. |
 | `relayed_samples_test.cc` | Stricter. It runs the real synchronizer instead of a copy of its filter, permits a fall of 2 ms, and has a control. It checks the fall of the bound, no longer its distance from the true time. |
 | `driver_scenario.cc`: `may_refuse_write` | **Weaker**: a conflict excuses a refusal from a lag of 28 ms instead of 48 ms. That matches the documented timely age of 30 ms. **Kept:** the old bound was wrong ([K1502](bugs/K1502-driver-scenario-has-old-timely-age.md)). The manual of release 0.6 already says that a client whose clock is 30 ms or more behind cannot overwrite a value that is younger than its lag. Without epochs the bound is still 48 ms. |
-| `test_dropped_store_entries.py`, deleted | **Weaker.** Its successors run in process, and the simulation starts the collection itself and tolerates a sixteenth of the entries. This reading found no test that a real node frees them. |
+| `test_dropped_store_entries.py`, deleted | **Weaker.** Its successors run in process, and the simulation starts the collection itself and tolerates a sixteenth of the entries. This reading found no test that a real node frees them. **Restored since**, with the same workload and limit, for all three nodes and without a restart. It waits for the entries' end, which took 4.5 minutes, and passed 10 of 10 runs. On `fe2f3d2a` it failed with its timeout shortened to 320 s. |
 | `RetryGateTest` | Another schedule: the refusals now need a queue in the coordinator, and the former schedule requires success (K1541). |
 | `PendingIntentOfPresentOriginHoldsClosedTimestamps` | As strict for the new seal of a stalled origin: 22 s instead of 35 s, with a direct assertion, and a further test of the longer stall. |
 | `test_delete_beats_insert_with_the_same_timestamp`; the removed marks of open bugs; the others | As strict or stricter. |

@@ -25,7 +25,7 @@ Output is counted in steps of 4 KiB, and at twice the budget results above 1 KiB
 
 Until release 0.7, the lifecycle journal, the fence set and the revision floors also kept about 200 bytes for each dropped store. These entries now
 [end with the store's fence](../dropped-stores.md), about four minutes after the drop. The expected-failure test of that remainder counted the journal's
-entries seconds after the drops, when a repair still needs them. Unit tests and the simulation, which wait for the fences' removal, replace it.
+entries seconds after the drops, when a repair still needs them. That test, `tests/regression/memory/test_dropped_store_entries.py`, now waits for the fences' removal, as do unit tests and the simulation.
 
 ## Cost
 
