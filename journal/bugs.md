@@ -678,6 +678,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1621](bugs/K1621-archive-omits-new-keyspace.md) | `archive --once` exits with 0 although a new keyspace's first writes are not archived | fixed | `NewKeyspaceTest` and `ArchiverTest.SelectedKeyspaceThatLivesBetweenTwoRoundsIsArchived` in `tests/unit/cli/archiver_test.cc` |
 | [K1622](bugs/K1622-export-omits-unfinished-shards.md) | An export omits the shards of an unfinished rebuild without a warning | fixed | `tests/regression/recovery/test_incomplete_export.py::test_export_and_its_restore_name_the_missing_shards` |
 | [K1623](bugs/K1623-export-misses-erased-log-end.md) | An export does not notice that the end of a crashed node's log was erased | open | `tests/regression/recovery/test_incomplete_export.py::test_export_reports_erased_end_of_log` |
+| [K1624](bugs/K1624-backup-replies-exceed-memory.md) | A backup of large partitions takes a small node past its memory limit | fixed | `tests/regression/memory/test_maintenance_memory.py::test_backup_of_large_partitions` |
 | [F56](bugs/F56-keyspace-drop-fails-other-tenants.md) | One `DROP KEYSPACE` of thousands of tables fails other tenants' writes | fixed | `JournaledStoreTest.ReclaimsABurstOfDropsInBoundedBatches` |
 | [F52](bugs/F52-index-makes-query-time-out.md) | An index makes a valid query time out, and fails other tenants' reads | fixed | `LookupCostTest` in `tests/unit/storage/secondary_index_test.cc` |
 | [F53](bugs/F53-indexed-collections-fail-other-tenants.md) | Writes of indexed collections fail other tenants' writes | fixed | `AmplifiedWriteTest.EachIndexEntryOfAWriteCounts`, `SecondaryIndexTest.FullStoreDefersOnlyTheEntriesOfAmplifiedWrites` |

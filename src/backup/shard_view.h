@@ -31,10 +31,12 @@ class ShardView {
 
   [[nodiscard]] absl::StatusOr<std::vector<StoreName>> list_stores() const;
 
+  static constexpr size_t kMaxPartitionPageBytes = size_t{8} << 20;
+
   // Appends one page to `writer` and advances `position`. Returns whether the store is exhausted.
   // A partition of up to `partition_page_bytes` is copied within one page.
   absl::StatusOr<bool> copy_page(const Store& store, ClockMicros now_micros, ScanPosition& position,
-                                 RowBlockWriter& writer, size_t partition_page_bytes = size_t{8} << 20) const;
+                                 RowBlockWriter& writer, size_t partition_page_bytes = kMaxPartitionPageBytes) const;
 
   // Writes all rows of `stores`, which ascend, as the shard's files of the backup in `directory`. The source's
   // cluster time has reached `min_read_micros`.

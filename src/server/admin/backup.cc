@@ -19,8 +19,10 @@ namespace {
 using catalog::DescriptorKind;
 using replication::ReadLevel;
 
-// A reply ends after the page that reaches this size or backup::kBlockDuration.
+// A reply ends after the page that reaches this size, less on a small node, or backup::kBlockDuration.
 constexpr size_t kBlockBytes = size_t{2} << 20;
+// Each of the concurrent requests holds several copies of its reply: the block, its compression and its JSON.
+constexpr size_t kMemoryPerPageByte = 512;
 
 template <typename Request>
 absl::StatusOr<std::shared_ptr<const backup::ShardView>> find_view(const NodeHandles& node, const Request& request) {
@@ -146,6 +148,8 @@ absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const 
   backup::ScanPosition start_position;
   start_position.set_first_token(get_first_token(static_cast<ShardId>(request.shard())));
   backup::ScanPosition position = request.has_position() ? request.position() : start_position;
+  const size_t partition_page_bytes =
+      std::min(backup::ShardView::kMaxPartitionPageBytes, node.config.memory_limit_bytes / kMemoryPerPageByte);
   backup::RowBlockWriter writer;
   const MonotonicTime end_time = std::chrono::steady_clock::now() + backup::kBlockDuration;
   backup::RowsReply reply;
@@ -157,10 +161,11 @@ absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const 
     return absl::OkStatus();
   };
   int store_index = 0;
-  while (store_index < request.stores_size() && preceding_bytes + writer.get_size_bytes() < kBlockBytes &&
+  while (store_index < request.stores_size() &&
+         preceding_bytes + writer.get_size_bytes() < std::min(kBlockBytes, partition_page_bytes) &&
          std::chrono::steady_clock::now() < end_time) {
-    TIDEMARK_ASSIGN_OR_RETURN(const bool is_exhausted,
-                              view->copy_page(request.stores(store_index), now_micros, position, writer));
+    TIDEMARK_ASSIGN_OR_RETURN(const bool is_exhausted, view->copy_page(request.stores(store_index), now_micros,
+                                                                       position, writer, partition_page_bytes));
     if (!is_exhausted) continue;
     ++store_index;
     position = start_position;

@@ -39,7 +39,8 @@ def test_backup_of_large_partitions(new_cluster: LocalCluster, tmp_path: Path) -
 
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(write_row, itertools.product(map(find_key, range(16)), range(72))))
-    with check_memory_limit(new_cluster, MEMORY_MIB):
+    # K1624: replies that need spilling reached 200 MiB in every run, and passed the node's limit in some.
+    with check_memory_limit(new_cluster, MEMORY_MIB * 3 // 4):
         new_cluster.run_admin("backup", "--dir", tmp_path / "backup")
 
 
