@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kRevisionsPerPause = 12;
 constexpr Duration kAlterationPause = std::chrono::seconds(1);
 
-// Returns how long `edit` of `current` must wait, or zero.
+// Returns how long to delay `edit` of `current` if it is deferrable, or else its response. Zero means no pause.
 Duration get_alteration_delay(const Environment& environment, const RegisterKey& key, const RegisterRecord& current,
                               const Edit& edit) {
   if (!has_kind(key.name, DescriptorKind::kTable) || !edit.is_changed || edit.enforcement.object_id == 0 ||
@@ -44,7 +44,8 @@ void run_record_update(Context& context, RegisterKey key, const RecordEditor& ed
     RegisterChange change;
     TIDEMARK_ASSIGN_OR_RETURN(*last_edit, editor(current, parent, change));
     if (!has_paused) *delay = get_alteration_delay(context.environment, key, current, *last_edit);
-    if (*delay > Duration::zero() || (!last_edit->is_changed && !last_edit->is_recorded)) return std::nullopt;
+    if (*delay > Duration::zero() && last_edit->is_deferrable) return std::nullopt;
+    if (!last_edit->is_changed && !last_edit->is_recorded) return std::nullopt;
     *proposed_edit = *last_edit;
     *proposed_steps = plan_steps(context, current, *last_edit);
     change.pending_steps = proposed_steps->serialized_steps;
@@ -60,7 +61,7 @@ void run_record_update(Context& context, RegisterKey key, const RecordEditor& ed
           fmt::format("Keyspace {} has too many tables: {}", key.partition, std::string(result.status().message()))));
     }
     if (!result.ok()) return on_done(result.status());
-    if (!result->is_changed && *delay > Duration::zero()) {
+    if (!result->is_changed && *delay > Duration::zero() && last_edit->is_deferrable) {
       return context.environment.scheduler.schedule_task(*delay, [=, &context, on_done = std::move(on_done)]() mutable {
         run_record_update(context, key, editor, std::move(on_done), {}, priority, /*has_paused=*/true);
       });
@@ -72,11 +73,17 @@ void run_record_update(Context& context, RegisterKey key, const RecordEditor& ed
     const bool finishes_steps = result->is_changed && !proposed_steps->includes_earlier_steps &&
                                 record.pending_steps() == proposed_steps->serialized_steps;
     result->is_changed &= edit.is_changed;
+    const Duration response_delay = edit.is_deferrable ? Duration::zero() : *delay;
     run_edit_steps(
         context, key, record, edit,
-        [&context, key, finishes_steps, result = std::move(result),
+        [&context, key, finishes_steps, response_delay, result = std::move(result),
          on_done = std::move(on_done)](const absl::Status& status) mutable {
           if (status.ok() && finishes_steps) context.registers.clear_pending_steps(key, result->record);
+          if (status.ok() && response_delay > Duration::zero()) {
+            return context.environment.scheduler.schedule_task(
+                response_delay,
+                [result = std::move(result), on_done = std::move(on_done)]() mutable { on_done(std::move(result)); });
+          }
           if (status.ok()) return on_done(std::move(result));
           on_done(absl::DeadlineExceededError(fmt::format(
               "the change is decided, but some nodes may not apply it yet; repeat the statement to wait for them ({})",

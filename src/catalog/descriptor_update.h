@@ -42,6 +42,8 @@ struct Edit {
   // The first attribute in enforcement.definition_copy, which extends to the table's last one.
   std::optional<uint32_t> first_copied_index;
   bool releases_tombstones = false;  // release_backfill_store follows the floor.
+  // It commutes with all other alterations, so check_statement_times accepts it after a later one.
+  bool is_deferrable = false;
 };
 
 // A change that no other node needs to hear of.

@@ -433,6 +433,7 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         }
         table.set_keyspace_revision(parent.revision());
         Edit edit = make_alteration_edit(table, /*changes_mutations=*/false);
+        edit.is_deferrable = true;
         edit.enforcement.definition_copy =
             make_attribute_copy(keyspace, table, previous_count, table.attributes_size());
         if (!edit.enforcement.definition_copy.empty()) edit.first_copied_index = previous_count;

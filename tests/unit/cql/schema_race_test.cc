@@ -477,6 +477,45 @@ TEST_F(FinalizedSchemaRaceTest, SeriesOfAlterationsPausesForWrites) {
   EXPECT_EQ(read_table("items").attributes_size(), 61);
 }
 
+// K1680. The interval exceeds kStatementTolerance, so a statement is refused if the next one is decided first.
+TEST_F(FinalizedSchemaRaceTest, PauseDoesNotReorderOptionChanges) {
+  run_as_admin("CREATE TABLE items (id int PRIMARY KEY)");
+  std::vector<const Result*> results;
+  for (size_t index = 0; index < 60; ++index) {
+    results.push_back(
+        &start_statement(index % 3, "admin", fmt::format("ALTER TABLE items WITH comment = '{}'", index)));
+    cluster_.run_for(350ms);
+  }
+  for (size_t index = 0; index < results.size(); ++index)
+    EXPECT_EQ(await_status(*results[index]), absl::OkStatus()) << "index=" << index;
+  EXPECT_EQ(read_table("items").options().comment(), "59");
+}
+
+class OptionSeriesTest : public FinalizedSchemaRaceTest {
+ protected:
+  // Returns the longest interval without a new revision while `client_count` clients change options for 6 s.
+  Duration measure_longest_pause(size_t client_count) {
+    run_as_admin("CREATE TABLE items (id int PRIMARY KEY)");
+    for (size_t index = 0; index < client_count; ++index)
+      repeat_statement(3, "admin", fmt::format("ALTER TABLE items WITH comment = '{}'", index));
+    ClockMicros change_micros = read_table("items").change_micros();
+    Duration longest_pause{};
+    for (const MonotonicTime end_time = cluster_.get_time() + 6s; cluster_.get_time() < end_time;) {
+      cluster_.run_for(10ms);
+      const ClockMicros previous_micros = std::exchange(change_micros, read_table("items").change_micros());
+      longest_pause = std::max<Duration>(longest_pause, std::chrono::microseconds(change_micros - previous_micros));
+    }
+    stop_repetitions();
+    return longest_pause;
+  }
+};
+
+TEST_F(OptionSeriesTest, OneClientPausesForWrites) { EXPECT_GT(measure_longest_pause(1), 900ms); }
+
+TEST_F(OptionSeriesTest, SeveralClientsPauseForWrites) {
+  test::expect_open_bug("K1681", measure_longest_pause(4) > 900ms);
+}
+
 // K1240.
 TEST_F(SchemaRaceTest, RepeatedCreationDoesNotPostponeAnInterruptedTypeChange) {
   for (const char* text : {"ALTER TYPE address ADD city text", "DROP TYPE address"}) {
