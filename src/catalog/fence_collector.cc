@@ -100,14 +100,16 @@ void FenceCollector::record_type_names(const KeyspaceDescriptor& keyspace) {
   for (const UserType& type : keyspace.user_types()) names.insert(type.name());
 }
 
-bool FenceCollector::is_copy_needed(const Row& row, const std::set<StoreName>& described_stores) const {
+bool FenceCollector::is_copy_needed(const Row& row, const std::set<uint64_t>& dropped_ids) const {
   const uint64_t object_id = read_object_id(row.clustering_key);
   const auto entry = type_names_.find(object_id);
-  if (entry == type_names_.end() || has_table(described_stores, object_id)) return true;
+  if (entry == type_names_.end()) return true;
+  const std::optional<std::set<std::string>>& names = entry->second;
+  // A descriptor may also be missing because its shard was lost, so only a fence proves a drop.
+  if (!names) return !dropped_ids.contains(object_id);
   // The subject is a type's name, which a dot and a field's index may follow.
   const std::string subject = row.clustering_key.substr(sizeof(object_id));
-  const std::optional<std::set<std::string>>& names = entry->second;
-  return names && (names->contains(subject) || names->contains(subject.substr(0, subject.rfind('.'))));
+  return names->contains(subject) || names->contains(subject.substr(0, subject.rfind('.')));
 }
 
 void FenceCollector::select_candidates(const std::set<StoreName>& described_stores) {
@@ -118,14 +120,13 @@ void FenceCollector::select_candidates(const std::set<StoreName>& described_stor
             get_fenced_store({.store_name = row.store_name, .partition_key = row.partition_key})) {
       if (described_stores.contains(*store_name)) continue;
       if (!has_table(described_stores, store_name->table_id)) dropped_ids.insert(store_name->table_id);
-    } else if (const uint64_t object_id = read_object_id(row.partition_key); object_id == kDefinitionCopyId
-                                                                                 ? is_copy_needed(row, described_stores)
-                                                                                 : !dropped_ids.contains(object_id)) {
+    } else if (const uint64_t object_id = read_object_id(row.partition_key);
+               object_id == kDefinitionCopyId ? is_copy_needed(row, dropped_ids) : !dropped_ids.contains(object_id)) {
       continue;
     }
     candidates.push_back(std::move(row));
   }
-  // Only its fence identifies the floor of a dropped table or keyspace, so floors are removed first.
+  // Only its fence identifies the floor and copies of a dropped table or keyspace, so those are removed first.
   rows_.assign(candidates.rbegin(), candidates.rend());
   const std::optional<ClockMicros> now_micros = environment_.read_clock();
   rows_.empty() || !now_micros ? finish_pass() : wait_for_replicas(*now_micros);

@@ -17,7 +17,8 @@ namespace tidemark::catalog {
 // Removes the drop fences that no request can meet any more, the revision floors of their tables and keyspaces, and the
 // definition copies of dropped tables, types and keyspaces.
 //
-// 1. A fence or copy is a candidate if no descriptor that is read after it names its store or type.
+// 1. A fence is a candidate if no descriptor that is read after it names its store. A copy is one if its table or
+//    keyspace has such a fence and no descriptor, or if its keyspace's descriptor lacks its type.
 // 2. Once every replica's closed timestamp has passed that check, no replica can return an older descriptor.
 // 3. Once the cached descriptors and their requests have expired too, the fence row is deleted in every shard. Its
 //    tombstone still fences until it is purged, which happens only when replicas refuse the versions of all earlier
@@ -46,7 +47,7 @@ class FenceCollector {
   void list_rows(const StoreName& store_name, std::string resume_position, Task on_done);
   void read_keyspaces(const std::string& cursor);
   void record_type_names(const KeyspaceDescriptor& keyspace);
-  [[nodiscard]] bool is_copy_needed(const Row& row, const std::set<StoreName>& described_stores) const;
+  [[nodiscard]] bool is_copy_needed(const Row& row, const std::set<uint64_t>& dropped_ids) const;
   void select_candidates(const std::set<StoreName>& described_stores);
   void wait_for_replicas(ClockMicros clock_micros);
   void remove_rows();

@@ -25,6 +25,16 @@ class FenceCollectorTest : public CatalogTest {
     ASSERT_THAT(run_change(3, &Catalog::drop_type, "shop", 0, name, Conditional::kNo), Yields(true));
   }
 
+  void erase_descriptor(const RegisterKey& key) {
+    RegisterUpdate update{.key = key};
+    update.updater = [](const RegisterRecord& /*current*/, const RegisterRecord& /*parent*/) {
+      return std::optional(RegisterChange());
+    };
+    const auto result = get_cluster().await_result<UpdateResult>(
+        [&](auto on_done) { get_cluster().get_registers(3).update_register(std::move(update), on_done); });
+    ASSERT_TRUE(result.ok() && result->is_changed) << result.status();
+  }
+
   // Returns the floors and definition copies per shard that remain after `duration`.
   size_t count_rows_after(Duration duration) {
     get_cluster().run_for(duration);
@@ -61,6 +71,19 @@ TEST_F(FenceCollectorTest, KeepsTheCopyOfATypeThatIsRecreatedDuringThePass) {
   get_cluster().run_for(1min);
   create_altered_type("address");
   EXPECT_EQ(count_rows_after(15min), 2);  // The keyspace's floor and the copy.
+}
+
+// K1682. An export needs these copies to read the rows of a table whose descriptor was lost with its shard.
+TEST_F(FenceCollectorTest, KeepsTheCopiesOfObjectsThatAreLostWithoutADrop) {
+  create_altered_type("address");
+  ASSERT_THAT(create_table(3, "lost"), Yields(true));
+  ASSERT_THAT(run_change(3, &Catalog::add_attributes, make_reference("lost"),
+                         std::vector{make_attribute("home", "address")}, Conditional::kNo),
+              Yields(true));
+  ASSERT_EQ(count_rows_after(1min), 4);  // Two floors and two copies.
+  erase_descriptor(make_descriptor_key(DescriptorKind::kTable, "shop", "lost"));
+  erase_descriptor(make_descriptor_key(DescriptorKind::kKeyspace, "shop"));
+  EXPECT_EQ(count_rows_after(15min), 4);
 }
 
 }  // namespace
