@@ -14,7 +14,7 @@ The fence collector removed only the floors of tables.
 
 ## Fix
 
-It also removes the copies whose table, keyspace or type no descriptor has. The descriptors are read after the copies, and ids are never used again. A type's name can be, so that
+It also removes the copies whose table, keyspace or type was dropped ([K1682](K1682-collector-removes-copies-of-lost-tables.md)). The descriptors are read after the copies, and ids are never used again. A type's name can be, so that
 tombstone covers only the revision that was listed. A keyspace's drop writes a fence with its id, which marks its floor.
 
 A role's floor stays: `recover` uses it to name a role whose drop was lost.

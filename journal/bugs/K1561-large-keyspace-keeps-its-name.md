@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** a measurement at ten times the usual size
-- **Test:** none
+- **Test:** `DelayedChangeTest.KeyspaceRecreationTimeIsIndependentOfTableCount`
 
 ## Symptom
 

@@ -1,4 +1,5 @@
 #include "catalog_fixture.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -27,6 +28,19 @@ Editor<TableOptions> make_comment_editor(const std::string& comment) {
     options.set_comment(comment);
     return absl::OkStatus();
   };
+}
+
+TEST_F(DelayedChangeTest, KeyspaceRecreationTimeIsIndependentOfTableCount) {
+  const auto measure_recreation = [this](size_t table_count) {
+    for (size_t index = 0; index < table_count; ++index)
+      EXPECT_THAT(create_table(3, fmt::format("t{}", index)), Yields(true));
+    const MonotonicTime start_time = get_cluster().get_time();
+    EXPECT_THAT(drop_keyspace(3), Yields(true));
+    EXPECT_THAT(create_keyspace(3, "shop"), Yields(true));
+    return get_cluster().get_time() - start_time;
+  };
+  const Duration base_duration = measure_recreation(16);
+  test::expect_open_bug("K1561", measure_recreation(320) < base_duration * 3 / 2);
 }
 
 TEST_F(DelayedChangeTest, TwoReplicasSettleAChangeThatOnlyTheThirdAccepted) {

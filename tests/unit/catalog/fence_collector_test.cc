@@ -1,6 +1,7 @@
 // K1560: nothing of a dropped table, type or keyspace stays in the shards' system stores.
 
 #include "catalog_fixture.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -23,6 +24,20 @@ class FenceCollectorTest : public CatalogTest {
 
   void drop_type(const std::string& name) {
     ASSERT_THAT(run_change(3, &Catalog::drop_type, "shop", 0, name, Conditional::kNo), Yields(true));
+  }
+
+  void create_table_with_copies() {
+    create_altered_type("address");
+    ASSERT_THAT(create_table(3, "lost"), Yields(true));
+    ASSERT_THAT(run_change(3, &Catalog::add_attributes, make_reference("lost"),
+                           std::vector{make_attribute("home", "address")}, Conditional::kNo),
+                Yields(true));
+    ASSERT_EQ(count_rows_after(1min), 4);  // Two floors and two copies.
+  }
+
+  void erase_descriptors() {
+    erase_descriptor(make_descriptor_key(DescriptorKind::kTable, "shop", "lost"));
+    erase_descriptor(make_descriptor_key(DescriptorKind::kKeyspace, "shop"));
   }
 
   void erase_descriptor(const RegisterKey& key) {
@@ -75,15 +90,17 @@ TEST_F(FenceCollectorTest, KeepsTheCopyOfATypeThatIsRecreatedDuringThePass) {
 
 // K1682. An export needs these copies to read the rows of a table whose descriptor was lost with its shard.
 TEST_F(FenceCollectorTest, KeepsTheCopiesOfObjectsThatAreLostWithoutADrop) {
-  create_altered_type("address");
-  ASSERT_THAT(create_table(3, "lost"), Yields(true));
-  ASSERT_THAT(run_change(3, &Catalog::add_attributes, make_reference("lost"),
-                         std::vector{make_attribute("home", "address")}, Conditional::kNo),
-              Yields(true));
-  ASSERT_EQ(count_rows_after(1min), 4);  // Two floors and two copies.
-  erase_descriptor(make_descriptor_key(DescriptorKind::kTable, "shop", "lost"));
-  erase_descriptor(make_descriptor_key(DescriptorKind::kKeyspace, "shop"));
+  create_table_with_copies();
+  erase_descriptors();
   EXPECT_EQ(count_rows_after(15min), 4);
+}
+
+TEST_F(FenceCollectorTest, KeepsTheCopiesOfATableThatIsLostAfterATruncation) {
+  create_table_with_copies();
+  ASSERT_THAT(run_change(3, &Catalog::truncate_table, make_reference("lost")), Yields(true));
+  erase_descriptors();
+  // Of the four rows, recovery does not need the table's floor.
+  test::expect_open_bug("K1683", count_rows_after(15min) >= 3);
 }
 
 }  // namespace
