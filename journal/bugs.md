@@ -721,4 +721,8 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1550](bugs/K1550-huge-writes-fill-store-reserve.md) | Writes that each store many megabytes fail other tenants' writes on small nodes | open | `StoreBacklogTest.AllowanceCountsTheStoredSizeOfAWrite` |
 | [K1551](bugs/K1551-long-keys-stall-the-loop.md) | Reads of many rows under a long partition key delay other tenants | fixed | `LoopReadTest.AbsentLongKeysCountAsWork` |
 | [K1643](bugs/K1643-tied-removal-shifts-timely-attempt.md) | One update by index overwrites two elements beside a removal with its timestamp | fixed | `DelayedStatementTest.PausedAttemptOfUpdateByIndexSparesElementAfterRemovalWithItsTimestamp`, `UpdateByIndexFollowsRemovalOfItsConnectionWithItsTimestamp` |
-| [K1561](bugs/K1561-large-keyspace-keeps-its-name.md) | The name of a dropped keyspace with thousands of tables stays taken for minutes | open | none |
+| [K1561](bugs/K1561-large-keyspace-keeps-its-name.md) | The name of a dropped keyspace with thousands of tables stays taken for minutes | open | `DelayedChangeTest.KeyspaceRecreationTimeIsIndependentOfTableCount` |
+| [K1680](bugs/K1680-paused-alterations-are-reordered.md) | A healthy cluster refuses `ALTER TABLE ... WITH` | fixed | `FinalizedSchemaRaceTest.PauseDoesNotReorderOptionChanges`, `OptionSeriesTest.OneClientPausesForWrites` |
+| [K1681](bugs/K1681-concurrent-option-changes-never-pause.md) | Option changes of several clients leave writes no pause | open | `OptionSeriesTest.SeveralClientsPauseForWrites` |
+| [K1682](bugs/K1682-collector-removes-copies-of-lost-tables.md) | The fence collector removes the definition copies of lost tables | fixed | `FenceCollectorTest.KeepsTheCopiesOfObjectsThatAreLostWithoutADrop` |
+| [K1683](bugs/K1683-truncation-fence-counts-as-drop.md) | A table that is lost just after a truncation loses its definition copies | open | `FenceCollectorTest.KeepsTheCopiesOfATableThatIsLostAfterATruncation` |
