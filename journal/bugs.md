@@ -720,6 +720,8 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [L28](bugs/L28-hot-counter-overloaded-during-fold.md) | A hot counter gets `Overloaded` while it is folded | fixed | `CounterFoldTest.ReadCostDoesNotDependOnUnfoldedTime` |
 | [K1550](bugs/K1550-huge-writes-fill-store-reserve.md) | Writes that each store many megabytes fail other tenants' writes on small nodes | open | `StoreBacklogTest.AllowanceCountsTheStoredSizeOfAWrite` |
 | [K1551](bugs/K1551-long-keys-stall-the-loop.md) | Reads of many rows under a long partition key delay other tenants | fixed | `LoopReadTest.AbsentLongKeysCountAsWork` |
+| [K1675](bugs/K1675-old-backdated-tombstone-refuses-edits.md) | A list that was inserted USING TIMESTAMP refuses edits by index for good beside writes of other rows | fixed | `DelayedStatementTest.UpdateByIndexOfOldListSucceedsBesideBackdatedWriteOfOtherRow` |
+| [K1676](bugs/K1676-backdated-list-refuses-edits.md) | An edit by index of a list that was assigned USING TIMESTAMP fails beside writes of other rows | open | `DelayedStatementTest.UpdateByIndexOfRecentListSucceedsBesideBackdatedWriteOfOtherRow` |
 | [K1643](bugs/K1643-tied-removal-shifts-timely-attempt.md) | One update by index overwrites two elements beside a removal with its timestamp | fixed | `DelayedStatementTest.PausedAttemptOfUpdateByIndexSparesElementAfterRemovalWithItsTimestamp`, `UpdateByIndexFollowsRemovalOfItsConnectionWithItsTimestamp` |
 | [K1561](bugs/K1561-large-keyspace-keeps-its-name.md) | The name of a dropped keyspace with thousands of tables stays taken for minutes | open | `DelayedChangeTest.KeyspaceRecreationTimeIsIndependentOfTableCount` |
 | [K1680](bugs/K1680-paused-alterations-are-reordered.md) | A healthy cluster refuses `ALTER TABLE ... WITH` | fixed | `FinalizedSchemaRaceTest.PauseDoesNotReorderOptionChanges`, `OptionSeriesTest.OneClientPausesForWrites` |

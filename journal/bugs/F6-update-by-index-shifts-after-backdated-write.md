@@ -30,4 +30,5 @@ the shard, and the highest version that the replica has seen in the partition, a
 ## Cost
 
 An edit by index of a list with such a tombstone gets `WriteTimeout` without effect if both its partition and, with the clause, its table's shard are written meanwhile. It makes one more local read.
+In an ordinary table, both end 10 s after the tombstone's timestamp ([K1675](K1675-old-backdated-tombstone-refuses-edits.md)); the rest is [K1676](K1676-backdated-list-refuses-edits.md).
 Between close regions, an edit by index now makes the local search that it already made on a WAN.

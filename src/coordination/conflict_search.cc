@@ -282,8 +282,8 @@ void rule_out_overwrites(replication::ShardClient& shard_client, const batch::Pa
              [&shard_client, detector, mark_search = std::move(mark_search),
               on_done = std::move(on_done)](const absl::Status& status) mutable {
                if (!status.ok() || detector->has_conflict()) return on_done(false);
-               if (mark_search.min_version_micros == UINT64_MAX || !detector->has_backdated_deletion())
-                 return on_done(true);
+               const ClockMicros min_micros = mark_search.min_version_micros;
+               if (min_micros == UINT64_MAX || !detector->has_backdated_deletion(min_micros)) return on_done(true);
                run_search(shard_client, std::move(mark_search), report_success(std::move(on_done)));
              });
 }

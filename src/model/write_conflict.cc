@@ -59,9 +59,10 @@ auto find_equal_cells(Cells& sorted_cells, const Cell& stored, bool (*is_before)
 }  // namespace
 
 ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_micros, SendOrder is_sent_later)
-    : version_(read_mutation_header(mutation).value_or(MutationHeader{}).version),
-      max_micros_(max_micros),
-      is_sent_later_(std::move(is_sent_later)) {
+    : max_micros_(max_micros), is_sent_later_(std::move(is_sent_later)) {
+  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
+  version_ = header.version;
+  is_backfill_store_ = header.store_name.format == kBackfillStoreFormat;
   std::string tombstone_record;
   const auto add_record = [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
     if (kind == RecordKind::kRow) return merge_into(rows_[std::string(clustering_key)].record, record);
@@ -164,6 +165,11 @@ bool ConflictDetector::has_conflict() const {
       std::ranges::any_of(rows_, [&](const auto& entry) { return has_removed_element(entry.second); }))
     return true;
   return has_concurrent_write_ || (may_hide_concurrent_write_ && !changes_one_cell_ && !is_superseded());
+}
+
+bool ConflictDetector::has_backdated_deletion(ClockMicros min_request_micros) const {
+  return max_backdated_deletion_micros_ &&
+         (is_backfill_store_ || *max_backdated_deletion_micros_ + kMaxBackdating.count() >= min_request_micros);
 }
 
 bool ConflictDetector::is_overwritten() const {
@@ -287,7 +293,8 @@ void ConflictDetector::add_backdated_cell(WrittenRow& row, const Cell& stored) {
 }
 
 void ConflictDetector::check_backdated_deletion(const Version& version) {
-  has_backdated_deletion_ |= is_explicit_version(version);
+  if (is_explicit_version(version))
+    max_backdated_deletion_micros_ = std::max(max_backdated_deletion_micros_.value_or(0), version.clock_micros);
 }
 
 void ConflictDetector::check_addition_order(const Version& version) {

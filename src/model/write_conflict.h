@@ -3,6 +3,7 @@
 #include <functional>
 #include <limits>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -83,9 +84,10 @@ class ConflictDetector {
   // Whether the mutation may replace the version of a write that counts because of count_tied_writes.
   [[nodiscard]] bool overwrites_tied_write() const { return overwrites_tied_write_; }
 
-  // Whether a deletion or assignment with an explicit timestamp covers a cell of the mutation. Its version does not
-  // show when it was sent.
-  [[nodiscard]] bool has_backdated_deletion() const { return has_backdated_deletion_; }
+  // Whether a deletion or assignment with an explicit timestamp covers a cell of the mutation, and its request may have
+  // a version of at least `min_request_micros`. That version is at most kMaxBackdating above the timestamp, except in a
+  // backfill store.
+  [[nodiscard]] bool has_backdated_deletion(ClockMicros min_request_micros) const;
 
   // Requires the constructor for a conditional write.
   [[nodiscard]] const LaterWrites& get_later_writes() const { return later_writes_; }
@@ -143,6 +145,7 @@ class ConflictDetector {
   SendOrder is_ordered_;
   ClockMicros max_addition_micros_ = 0;
   bool is_conditional_ = false;
+  bool is_backfill_store_ = false;
   bool deletes_partition_ = false;
   bool changes_one_cell_ = false;
   std::vector<ClusteringRange> deleted_ranges_;
@@ -153,7 +156,7 @@ class ConflictDetector {
   bool has_concurrent_write_ = false;
   bool may_hide_concurrent_write_ = false;
   bool overwrites_tied_write_ = false;
-  bool has_backdated_deletion_ = false;
+  std::optional<ClockMicros> max_backdated_deletion_micros_;
   ClockMicros partition_cover_micros_ = kNeverMicros;
   ClockMicros first_override_micros_ = kNeverMicros;
   ClockMicros first_edit_micros_ =

@@ -82,6 +82,17 @@ class DelayedStatementTest : public ScriptedCalls {
     execute_statement("UPDATE {table} SET l = l + [3, 4, 5] WHERE {row}");
   }
 
+  // Inserts [1, 2, 3] with an explicit timestamp. After `delay`, updates l[0] beside such a write of another row.
+  const Call& update_backdated_list(Duration delay) {
+    execute_statement("INSERT INTO {table} (k, c, l) VALUES ({key}, 0, [1, 2, 3]) USING TIMESTAMP {past}");
+    simulator_.run_for(delay);
+    const Call& update = start_call(kEurope, make_request("UPDATE {table} SET l[0] = 9 WHERE {row}"));
+    simulator_.run_for(10ms);
+    execute_statement("UPDATE {table} USING TIMESTAMP {past} SET a = 1 WHERE k = {key} AND c = 1", kEurope);
+    wait_for_calls();
+    return update;
+  }
+
   // A slow batch with `assignments` precedes an acknowledged write of `a`. The returned call starts after that, waits
   // for another round of its partition, and is overtaken by a write of its list.
   const Call& run_overtaken_condition(const std::string& assignments, const std::string& condition) {
@@ -300,6 +311,30 @@ TEST_P(BackdatedDeletionTest, UpdateByIndexSucceedsBesideBackdatedWriteOfOtherPa
       fmt::format("UPDATE {{table}} USING TIMESTAMP {{past}} SET a = 1 WHERE k = {} AND c = 0", other_key));
   wait_for_calls();
   EXPECT_THAT(read_column("l"), ElementsAre(3, 4, 9));
+}
+
+// K1675
+TEST_P(BackdatedDeletionTest, RepeatedUpdateByIndexSparesElementAfterMaximumBackdating) {
+  store_list_of_two_ages();
+  const Request deletion = make_request(GetParam());
+  simulator_.run_for(8500ms);
+  const Request update = execute_statement("UPDATE {table} SET l[2] = 9 WHERE {row}");
+  execute_statement(deletion.statements.front().text);
+  run_attempt(kWest, update);
+  EXPECT_THAT(read_column("l"), ElementsAre(9, 4, 5));
+}
+
+// K1675
+TEST_F(DelayedStatementTest, UpdateByIndexOfOldListSucceedsBesideBackdatedWriteOfOtherRow) {
+  const Call& update = update_backdated_list(/*delay=*/10s);
+  EXPECT_EQ(update.get_outcome(), Outcome::kSuccess) << update.describe_call();
+  EXPECT_THAT(read_column("l"), ElementsAre(9, 2, 3));
+}
+
+TEST_F(DelayedStatementTest, UpdateByIndexOfRecentListSucceedsBesideBackdatedWriteOfOtherRow) {
+  const bool is_applied = update_backdated_list(/*delay=*/1s).get_outcome() == Outcome::kSuccess;
+  EXPECT_THAT(read_column("l"), ElementsAre(is_applied ? 9 : 1, 2, 3));
+  test::expect_open_bug("K1676", is_applied);
 }
 
 // F7

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "model/ballot_version.h"
+#include "model/explicit_timestamp.h"
 #include "model/logical_counter.h"
 #include "model/mutation.h"
 
@@ -188,6 +189,29 @@ TEST(WriteConflictTest, OrdersListAdditionsWithExplicitTimestampsByTheirRequests
         EXPECT_FALSE(has_conflict(late, stored, kArrivalMicros + 1));
       }
     }
+  }
+}
+
+// K1675
+TEST(WriteConflictTest, BoundsRequestOfBackdatedDeletionExceptInBackfillStore) {
+  constexpr ClockMicros kTimestampMicros = 5;
+  constexpr ClockMicros kMaxRequestMicros = kTimestampMicros + kMaxBackdating.count();
+  for (const StoreFormat format : {kPlainStoreFormat, kBackfillStoreFormat}) {
+    MutationBuilder probe_builder({.table_id = kFirstUserTableId, .format = format}, "key");
+    set_cells("b", {1}, "")(probe_builder);
+    std::string probe = probe_builder.finish_mutation();
+    stamp_mutation(probe, kLateVersion);
+    ConflictDetector detector(probe);
+    EXPECT_FALSE(detector.has_backdated_deletion(kLateMicros));
+    const auto assign_list = [&](MutationBuilder& builder) {
+      builder.set_timestamp(kTimestampMicros);
+      builder.begin_row("b");
+      builder.overwrite_collection(1);
+    };
+    add_stored_write(detector, assign_list, {kArrivalMicros, 0, 2});
+    add_stored_write(detector, &MutationBuilder::delete_partition, make_explicit_version(1, /*is_tombstone=*/true));
+    EXPECT_TRUE(detector.has_backdated_deletion(kMaxRequestMicros));
+    EXPECT_EQ(detector.has_backdated_deletion(kMaxRequestMicros + 1), format == kBackfillStoreFormat);
   }
 }
 
