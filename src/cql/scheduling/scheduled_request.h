@@ -61,6 +61,7 @@ class ScheduledRequest {
   StatementProfile* profile = nullptr;  // Null until the statement is known.
   bool may_be_write = true;
   bool is_late = false;           // As a write, it needs a search for conflicts.
+  bool needs_claim = false;       // It is late because its arrival is an interval, which a write claims.
   bool is_retry = false;          // It is late, and its connection has sent much younger requests.
   bool has_several_steps = true;  // It is a batch, a conditional write or a schema change, or is not parsed yet.
 

@@ -22,6 +22,9 @@ constexpr size_t kMaxLateWriteBytes = size_t{8} << 10;
 constexpr size_t kMinLateWriteCount = 128;
 constexpr size_t kMaxExtraLateWriteCount = 2048;
 constexpr Duration kTargetLateWriteLatency = 250ms;
+// A claim adds the version lead and a round trip to the farthest replica, so that 250 ms pass even on idle replicas.
+// The target stays below the 600 ms after which a claim seals a silent replica.
+constexpr Duration kTargetClaimedWriteLatency = 500ms;
 constexpr Duration kCleanupInterval = 10min;
 
 // A request costs one unit, plus one for each kBytesPerCostUnit of its body and of its response.
@@ -84,9 +87,11 @@ bool has_room(AdmissionControl& admission, const ScheduledRequest& request, Mono
          request.blocks_later_request();
 }
 
-void finish_late_write(Tenant& tenant, Duration latency) {
+void finish_late_write(const ScheduledRequest& request, MonotonicTime now) {
+  Tenant& tenant = *request.tenant;
+  const Duration target_latency = request.needs_claim ? kTargetClaimedWriteLatency : kTargetLateWriteLatency;
   size_t& extra_count = tenant.extra_late_write_count;
-  if (latency <= kTargetLateWriteLatency && !tenant.queue.empty()) {
+  if (now - request.start_time <= target_latency && !tenant.queue.empty()) {
     extra_count = std::min(extra_count + 1, kMaxExtraLateWriteCount);
   } else if (extra_count > 0) {
     --extra_count;
@@ -250,7 +255,7 @@ void TenantScheduler::finish_request(const ScheduledRequest& request, const absl
     }
   }
   if (request.is_late) {
-    finish_late_write(*request.tenant, now - request.start_time);
+    finish_late_write(request, now);
   } else if (request.may_be_write && !request.has_several_steps && !request.is_large) {
     dominance_detector_.record_write_latency(*request.tenant, now - request.start_time, now);
   }

@@ -43,7 +43,8 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
   connection_id = client.get();
   may_be_write = opcode != Opcode::kPrepare;
   const std::optional<clock::AssignedVersion> version = stamp.get_version();
-  is_late = version && (!version->is_certain() || version->has_uncertain_arrival());
+  needs_claim = version && version->has_uncertain_arrival();
+  is_late = needs_claim || (version && !version->is_certain());
   is_retry = is_late && version->start.is_retry;
   client->pending_bytes += get_size_bytes();
 }

@@ -314,6 +314,41 @@ TEST_F(AdmissionControlTest, SlowLateWritesAreLimitedAndDelayNoTimelyWrite) {
   EXPECT_EQ(count_results(await_frames(*heavy_)), 2010);
 }
 
+class LateWriteLimitTest : public AdmissionControlTest {
+ protected:
+  // Returns how many late writes start after the first 128 have finished with `latency`.
+  size_t count_writes_after_latency(Duration latency, Duration arrival_uncertainty) {
+    constexpr size_t kWriteCount = 1000;
+    database.holds_writes = database.is_request_late = true;
+    database.advance_time(1s);
+    const MonotonicTime receive_time = cluster.get_time() - 100ms;
+    heavy_->receive_bytes(encode_inserts("heavy", kWriteCount, 1), Admission::kAccept, receive_time,
+                          receive_time - arrival_uncertainty);
+    cluster.run_for(latency);
+    EXPECT_EQ(database.held_writes.size(), 128);
+    finish_writes(replication::Outcome::kSuccess);
+    database.holds_writes = true;
+    cluster.run_for(100ms);
+    const size_t started_count = database.held_writes.size();
+    finish_writes(replication::Outcome::kSuccess);
+    EXPECT_EQ(count_results(await_frames(*heavy_)), kWriteCount);
+    return started_count;
+  }
+};
+
+// K1670
+TEST_F(LateWriteLimitTest, GrowsAtTheWanLatencyOfClaimedWrites) {
+  EXPECT_EQ(count_writes_after_latency(400ms, /*arrival_uncertainty=*/150ms), 256);
+}
+
+TEST_F(LateWriteLimitTest, DoesNotGrowWhileClaimedWritesAreSlow) {
+  EXPECT_EQ(count_writes_after_latency(600ms, /*arrival_uncertainty=*/150ms), 128);
+}
+
+TEST_F(LateWriteLimitTest, WritesWithoutAClaimHaveALowerTargetLatency) {
+  EXPECT_EQ(count_writes_after_latency(400ms, /*arrival_uncertainty=*/0ms), 128);
+}
+
 TEST_F(AdmissionControlTest, RetriesWaitInTheQueueForOneSecond) {
   database.holds_writes = database.is_request_late = database.is_request_retry = true;
   database.advance_time(1s);
