@@ -946,6 +946,25 @@ TEST_F(UncertainArrivalTest, BulkLoadOfSeveralConnectionsSucceedsAtTheFirstAttem
   EXPECT_EQ(read.find_result()->rows.size(), kRowCount);
 }
 
+// A tenant's limit on late writes grows only while claimed writes finish within 500 ms.
+TEST_F(UncertainArrivalTest, SlowThirdReplicaDoesNotDelayWrite) {
+  const auto finishes_within_target = [this](bool is_west_slow) {
+    pause_node(kEurope, 300ms);
+    const Call& call = start_unstamped(kEurope, "UPDATE {table} SET a = 1 WHERE {row}");
+    simulator_.run_for(200ms);
+    extend_interval(kEurope);
+    simulator_.run_for(100ms);
+    if (is_west_slow) pause_node(kWest, 550ms);
+    simulator_.run_for(500ms);
+    const bool is_finished = running_count_ == 0;
+    wait_for_calls();
+    EXPECT_EQ(call.get_outcome(), Outcome::kSuccess) << call.describe_call();
+    return is_finished;
+  };
+  ASSERT_TRUE(finishes_within_target(/*is_west_slow=*/false));
+  test::expect_open_bug("K1671", finishes_within_target(/*is_west_slow=*/true));
+}
+
 TEST_F(UncertainArrivalTest, WriteSucceedsBesideStoppedReplica) {
   cluster_.nodes[kWest]->crash_node(/*loses_power=*/false);
   pause_node(kEurope, 300ms);
