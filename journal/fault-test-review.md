@@ -402,3 +402,9 @@ The same model read the last two changes of `test_uncertain_arrival.py` before `
 | [K63](bugs/K63-attempt-without-its-timestamp.md) | **Yes**, for both cases of its test: the attempt has the bytes and the arrival of a new call. | A setting that refuses writes without a timestamp would remove the first case. A new timestamp can be prevented only in the client, as the recommended settings do. |
 | [K383](bugs/K383-restore-returns-access.md) | Not needed: the reported restore into the same cluster is fixed. The limit shows only that a new cluster cannot know of a withdrawal, not that it must return the access (BACKUP.14). | Withhold another cluster's roles and grants unless the operator passes a flag. The entry rejects that as a default for its inconvenience. |
 | [K58](bugs/K58-serial-read-does-not-settle.md) | Not needed: the reported schedule is fixed. **It does not hold for the remainder's test**, whose write a node already holds. For a delayed write, it assumes that the read answers before that write's timestamp. | Date a held write by its arrival. Or let a `SERIAL` read wait for the largest accepted lead, 1 s, and take its start then; only a clock that is further ahead remains. |
+
+### Two planted bugs that the random seeds no longer catch
+
+At `fe2f3d2a`, random seeds caught "ordering a resend after its predecessor" (`driver`) and "undoing a later removal from a list (F8)" (`cql`). At `909f5bad`, 5,000 seeds caught neither.
+Scripted tests catch both, and `planted_bugs.py` now runs those. **That is weaker**: it no longer shows that the random scenarios reach these two cases, and the first is now caught by its effect on the retry throttle, not on the order.
+The cause is not traced. Candidates are the wider excuse of [K1502](bugs/K1502-driver-scenario-has-old-timely-age.md), the new rule that the seed must pass without the planted bug, and fixes that cover the same cases a second time.

@@ -1021,7 +1021,7 @@ PLANTED_BUGS = [
         "src/cql/session/request_stamper.cc",
         "*timestamp_micros >= last_timestamp_micros_",
         "true",
-        "driver",
+        ScriptedTests("RetryThrottleTest.*", "tests/unit/cql_test"),
     ),
     PlantedBug(
         "taking a clock step for a delay",
@@ -1267,7 +1267,7 @@ PLANTED_BUGS = [
         "src/serial/round.cc",
         "if (would_undo_removal(operation))",
         "if (false && would_undo_removal(operation))",
-        BARRIER_SCENARIO,
+        ScriptedTests("DelayedStatementTest.Conditional*DoesNotUndoLater*"),
     ),
     PlantedBug(
         "refuting a list edit without a barrier (F13)",
