@@ -15,7 +15,7 @@ A mutation is a function of the request and of the state at its version. An atte
 | | **Also refuse a late edit whose index an expiry shifts** | Both orders then give the same data, as for every late write |
 | Backdated deletions | Compare their explicit timestamps with barriers | Not built. It closes every schedule, but fails a backfill for 10 s after each edit of a row |
 | | Refuse every edit beside one | Not built. It fails a timely edit for 10 s after `INSERT ... USING TIMESTAMP` |
-| | **Refuse it if it is late, or finds a possible other attempt** | Leaves the [remainder of F6](bugs/F6-update-by-index-shifts-after-backdated-write.md#remainder) |
+| | **Refuse it if it is late, or finds a possible other attempt** | Leaves the [remainder of F6](bugs/F6-update-by-index-shifts-after-backdated-write.md#fix) |
 | Default TTL | Treat a different cell of the same microsecond as a conflict | Not built. A timely attempt that a fence delays runs no search |
 | | Keep the previous default for lower versions | Not built. It is wrong for a lagging client, and after a recovery that sets the time back |
 | | **Record the time of the change, and refuse lower versions** | One comparison per write |

@@ -514,8 +514,8 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F15](bugs/F15-type-drop-undoes-addition.md) | An interrupted `DROP TYPE` undoes a later `ALTER TYPE ADD` | fixed | `SchemaRaceTest.InterruptedTypeDropDoesNotUndoALaterAddition`, `SchemaRaceTest.InterruptedDropOfAUsedTypeDoesNotPreventAnAddition` in `tests/unit/cql/schema_race_test.cc` |
 | [F16](bugs/F16-drop-misses-table-without-votes.md) | After a rebuild beside damaged Paxos state, `DROP KEYSPACE` leaves a table | fixed | `tests/unit/catalog/lost_votes_test.cc`; the simulation `lost_votes` |
 | [F17](bugs/F17-drop-misses-table-after-recovery.md) | After `recover`, `DROP KEYSPACE` leaves a table | fixed | `tests/unit/catalog/lost_votes_test.cc` |
-| [F18](bugs/F18-python-speculation-corrupts-pages.md) | With the recommended Python settings, a paged SELECT omits and repeats pages | fixed | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
-| [F19](bugs/F19-node-speculation-repeats-rows.md) | With the recommended Node.js settings, eachRow and stream repeat rows | fixed | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
+| [F18](bugs/F18-python-speculation-corrupts-pages.md) | With the recommended Python settings, a paged SELECT omits and repeats pages | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
+| [F19](bugs/F19-node-speculation-repeats-rows.md) | With the recommended Node.js settings, eachRow and stream repeat rows | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
 | [F20](bugs/F20-gocql-retries-every-statement.md) | The recommended gocql settings execute statements twice that are not idempotent | fixed | `tests/integration/test_recommended_settings.py::test_killed_node_repeats_only_idempotent_statements` |
 | [F21](bugs/F21-gocql-fails-over-to-other-regions.md) | With the recommended gocql settings, a client misses its own writes while its region has no node | fixed | `tests/integration/test_recommended_settings.py::test_no_other_region_serves_a_client` |
 | [F22](bugs/F22-own-grant-undoes-revocation.md) | A role's own `GRANT` undoes an acknowledged `REVOKE` | fixed | `SchemaRaceTest.OwnGrantDoesNotUndoARevocation`, `SchemaRaceTest.MutualGrantsDoNotUndoBothRevocations`, `SchemaRaceTest.DemotedSuperuserDoesNotKeepAGrantToItself` in `tests/unit/cql/schema_race_test.cc` |
@@ -524,7 +524,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F25](bugs/F25-dropped-role-locks-out-successor.md) | A dropped role's connections lock out a new role of its name | fixed | `tests/integration/test_tenant_isolation.py::test_connections_of_dropped_role_do_not_count_for_its_successor` |
 | [F26](bugs/F26-failed-logins-delay-other-hosts.md) | One host's failed logins delay the logins of other hosts | fixed | `PasswordServiceTest.*` |
 | [F27](bugs/F27-restore-into-mixed-cluster.md) | A restore into a mixed cluster breaks counter tables | fixed | `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target`, `ArchiverTest.LabelAndManifestNameTheClusterFormat`, |
-| [F28](bugs/F28-restore-at-ignores-wall-offset.md) | `restore --at` restores another instant after a step of the wall clocks | fixed | `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes`; `ArchiverTest.TimeWithoutArchivedWallOffsetIsExactOrRefused` has the expected failure |
+| [F28](bugs/F28-restore-at-ignores-wall-offset.md) | `restore --at` restores another instant after a step of the wall clocks | partly fixed | `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes`; `ArchiverTest.TimeWithoutArchivedWallOffsetIsExactOrRefused` has the expected failure |
 | [F29](bugs/F29-imported-cells-beat-small-timestamps.md) | Imported cells beat writes with small `USING TIMESTAMP` values | partly fixed | `tests/regression/imports/test_import_beside_small_timestamps.py` |
 | [F30](bugs/F30-previous-command-drops-schema-fields.md) | The previous release's commands drop schema fields | fixed | `tests/upgrade/test_backup_releases.py::test_finalized_cluster_refuses_the_previous_commands`, `RequestFormatTest` |
 | [F31](bugs/F31-backup-completes-unfinished-restore.md) | A backup holds a half-restored keyspace as complete | fixed | `tests/regression/backup/test_backup_during_restore.py` |
@@ -602,12 +602,12 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1239](bugs/K1239-drop-burst-cancelled-beside-paused-node.md) | Beside a paused node, a burst of drops is partly cancelled | fixed | `DrainTest.BurstOfDropsSucceedsBesideASilentReplica` |
 | [K1240](bugs/K1240-repeated-creation-postpones-type-change.md) | A repeated `CREATE KEYSPACE IF NOT EXISTS` postpones an interrupted change of a type | fixed | `SchemaRaceTest.RepeatedCreationDoesNotPostponeAnInterruptedTypeChange` |
 | [K1250](bugs/K1250-accepted-loss-restores-system-records.md) | `repair --accept-loss` restores system records of an evicted copy | fixed | `EvictedCopySuppliesNoSystemRecords` in `tests/simulation/absent_replica_test.cc` |
-| [K1251](bugs/K1251-accepted-loss-restores-dropped-store.md) | `repair --accept-loss` restores rows of a dropped table | fixed | `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc` |
+| [K1251](bugs/K1251-accepted-loss-restores-dropped-store.md) | `repair --accept-loss` restores rows of a dropped table | partly fixed | `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc` |
 | [K1252](bugs/K1252-evicted-source-outranks-eviction-on-old-peers.md) | An upgraded evicted replica votes again beside two peers of release 0.6 | fixed | `EvictedSourceNeverAnnouncesHolderThatOutranksEviction` in `tests/simulation/absent_replica_test.cc` |
 | [K1253](bugs/K1253-integrity-checks-wait-for-next-status.md) | The rebuild of an old disk waits many status intervals for integrity checks | fixed | `OutdatedCopiesOfManyShardsAreDeletedWithoutDelay` in `tests/simulation/absent_replica_test.cc` |
 | [K1270](bugs/K1270-retry-of-refused-write-is-lost.md) | The retry of a write that was refused for its connection's order is acknowledged and lost | fixed | `tests/regression/write_order/test_connection_order.py::test_retry_of_refused_write_is_not_lost`, and `test_retry_of_delete_does_not_undo_tied_insert` |
 | [K1271](bugs/K1271-attempt-takes-rank-of-other-partition.md) | A late attempt takes the rank of another partition's write, and undoes a tied write | fixed | `tests/regression/write_order/test_connection_order.py::test_attempt_with_rank_of_other_partition_does_not_undo_tied_write` |
-| [K1272](bugs/K1272-tied-delete-refuses-other-partitions.md) | A DELETE among many writes of one timestamp makes those of other partitions fail | fixed up to 16 | `ConnectionOrderTest.EvictedDeleteRefusesOnlyWritesOfItsPartition` |
+| [K1272](bugs/K1272-tied-delete-refuses-other-partitions.md) | A DELETE among many writes of one timestamp makes those of other partitions fail | fixed up to 16,384 partitions | `ConnectionOrderTest.EvictedDeleteRefusesOnlyWritesOfItsPartition` |
 | [K1273](bugs/K1273-overlapping-attempt-undoes-tied-write.md) | An overlapping attempt on another connection can undo a write with its timestamp | partly fixed | `tests/regression/write_order/test_connection_order.py::test_overlapping_attempt_does_not_undo_write_with_its_timestamp`; `DelayedStatementTest.OverlappingAttemptsDoNotUndoThirdWriteWithTheirTimestamp` is an expected failure |
 | [K1241](bugs/K1241-busy-admin-port-logs-further-lines.md) | The error for a busy admin port can follow other log lines | fixed | `tests/integration/test_node_process.py::test_startup_errors_take_one_line` |
 | [K1274](bugs/K1274-new-connection-counts-as-closed-one.md) | An attempt on a new connection undoes an acknowledged write with its timestamp | fixed | `tests/regression/write_order/test_connection_order.py::test_new_connection_does_not_count_as_a_closed_one` |
@@ -629,7 +629,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1325](bugs/K1325-accepted-loss-before-first-round.md) | `repair --accept-loss` before a keyspace's first round leaves no gap | partly fixed | `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `ArchiverTest.AcceptedLossBeforeTheCreationIsNoGap`; `RecoveryGapTest` has the expected failure |
 | [K1326](bugs/K1326-retention-change-before-first-round.md) | A raised retention discards the restore points of a keyspace without a round | partly fixed | `EarlyRetentionChangeTest`, `KeyspaceTest.FirstHistoryChangeRecordsTheInitialRetention`; `ArchiverTest.SeriesStartsAtTheCreationAfterUnrecordedRetentionChange` has the expected failure |
 | [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | open | `ArchiverTest.TableCreatedJustAfterTheTimeIsAbsent` |
-| [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | partly fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval` |
+| [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | fixed, except for K1466 | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval` |
 | [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneThatAwaitsSync` |
 | [K1308](bugs/K1308-own-write-refuses-unstamped-successor.md) | After a stall, a list edit without a timestamp is refused because of its own connection | fixed | `UncertainArrivalTest.EditByIndexFollowsAssignmentOfItsConnection` |
 | [K1460](bugs/K1460-origin-without-claim-accepts-delayed-write.md) | A delayed write loses to an earlier one without a timestamp at an origin that lacks its claim | fixed | `UncertainArrivalTest.WriteDoesNotUndoStampedOneAtOriginThatLacksItsClaim`, `UncertainArrivalTest.ConditionalWriteDoesNotUndoLaterStampedOne`, `ClaimTableTest.EvictedClaimRefusesOnlyLowerWritesOfItsRow` |
@@ -638,7 +638,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1410](bugs/K1410-stop-of-one-round-trip-behind-slow-write.md) | A stop of the hardware clock for about one round trip can misorder a slow write | fixed | `TimelyWriteTest.PollsRevealStopOfOneRoundTripBehindSlowWrites` |
 | [K1470](bugs/K1470-python-discards-granted-table.md) | After a `GRANT`, the Python driver discards a table of the keyspace | fixed | `tests/regression/cql/test_schema_listings.py::test_driver_learns_of_objects_that_precede_the_grant` |
 | [K1480](bugs/K1480-repeated-condition-follows-its-successor.md) | A refuted conditional write is evaluated again after a later one of its connection | fixed | `PendingWritesTest.FencedWriteIsNotReturnedIfItsRefutationMayPrecedeASuccessor` |
-| [K1481](bugs/K1481-index-beside-tied-prepend.md) | Two attempts of an update by index change different elements beside a prepend with their timestamp | partly fixed | `DelayedStatementTest.UpdateByIndexDoesNotIgnorePrependWithItsTimestampOnAnotherNode` |
+| [K1481](bugs/K1481-index-beside-tied-prepend.md) | Two attempts of an update by index change different elements beside a prepend with their timestamp | fixed, except for K1273 | `DelayedStatementTest.UpdateByIndexDoesNotIgnorePrependWithItsTimestampOnAnotherNode` |
 | [K1400](bugs/K1400-backdated-batch-counts-as-successor.md) | A batch with a backdated deletion counts as the successor of a late delete | fixed | `SuccessorWatchesTest.BatchWithABackdatedDeletionIsNoSuccessor` |
 | [K1401](bugs/K1401-watches-saturate-replicas.md) | Watches of large late writes saturate both remaining replicas | fixed | `SuccessorWatchesTest.LargeWatchEndsAfterAFewPartialOverwrites` |
 | [K1450](bugs/K1450-expired-retry-is-searched.md) | A retry waits for its search past its deadline, and is then searched | fixed | `SearchQueueTest.RetriesExpireBehindTheFirstAttemptsOfTheirTable` |
@@ -701,7 +701,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1541](bugs/K1541-slow-replica-refuses-retries.md) | Beside a slow replica, retries get `Overloaded` although the cluster has spare capacity | fixed | `RetryGateTest.AllRetriesPassWhileOnlyTheReplicationIsSlow` |
 | [K1542](bugs/K1542-parallel-reads-exceed-memory-limit.md) | Queries of all shards take nodes past their memory limit, and fail other tenants | fixed | `AdmissionControlTest.EachParallelReadOfAQueryCounts` |
 | [K1543](bugs/K1543-page-visits-unbounded-bytes.md) | A read of small cells from large rows has no bound | fixed | `ReadCostTest.PageOfSmallCellsFromLargeRowsEnds` |
-| [K1544](bugs/K1544-one-tenant-uses-all-indexes.md) | One tenant can use up a node's limit on indexes | fixed | `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother` |
+| [K1544](bugs/K1544-one-tenant-uses-all-indexes.md) | One tenant can use up a node's limit on indexes | partly fixed | `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother` |
 | [F37](bugs/F37-full-disk-stops-archive.md) | One node's full disk stops the archive of all keyspaces | fixed | `TwoReplicaClosureTest.FullDiskDoesNotStopClosedTimestamps` |
 | [K1520](bugs/K1520-incomplete-batch-beside-left-out-node.md) | An incomplete logged batch stalls the archive beside a node that `recover` left out | open | `IncompleteBatchTest.HoldsProvisionalTimestamp` |
 | [K1545](bugs/K1545-hot-counter-row-fails-other-tenants.md) | Increments of a wide, hot counter row fail other tenants' writes | fixed | `StoreBacklogTest.OriginsRefuseOnlyTheTableThatWritesMuch`, `AmplifiedWriteTest.EachIncrementOfAWriteCounts` |
@@ -730,3 +730,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1683](bugs/K1683-truncation-fence-counts-as-drop.md) | A table that is lost just after a truncation loses its definition copies | open | `FenceCollectorTest.KeepsTheCopiesOfATableThatIsLostAfterATruncation` |
 | [K1670](bugs/K1670-claimed-writes-exceed-target-latency.md) | One short pause fails a third of a bulk load without timestamps on the WAN | fixed | `LateWriteLimitTest.GrowsAtTheWanLatencyOfClaimedWrites` |
 | [K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md) | Part of a backlog without timestamps fails beside a slow replica or on one counter | open | `UncertainArrivalTest.SlowThirdReplicaDoesNotDelayWrite` |
+| [K1780](bugs/K1780-link-faster-than-floor.md) | A lagging client's write can lose on a link that is faster than the link floor | open | None |
+| [K1781](bugs/K1781-new-call-joins-equal-write.md) | A new call with an earlier write's timestamp and changes can lose to a write of the meantime | open | None |
+| [K1782](bugs/K1782-cluster-time-resumes-behind.md) | TTLs end late after a power loss of all nodes beside a wall clock that is behind | open | None |
+| [K1783](bugs/K1783-hot-tenant-raises-other-latency.md) | A tenant that overloads a shard raises other tenants' latency | open | None |

@@ -38,7 +38,7 @@ The faults were kills, pauses, full, one-way and pairwise partitions, jitter, li
 The first run with close regions reported seven stale reads. They were errors of the script, which expected local reads to show the writes of other nodes and regions. The later runs used a corrected script.
 
 With close regions, eight acknowledged writes of contended rows were not in the feed, and each replay still equaled its table. Seven had recorded times: each took over 120 ms,
-and a write that started later had replaced all its cells meanwhile. That is the [documented case](../docs/change-feed.md#promises) of a late write.
+and a write that started later had replaced all its cells meanwhile. That is the case of a late write that the feed's manual documented.
 
 ## Scripted cases that held
 

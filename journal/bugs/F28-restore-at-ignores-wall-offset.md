@@ -1,6 +1,6 @@
 # F28: `restore --at` restores another instant after a step of the wall clocks
 
-- **State:** fixed
+- **State:** partly fixed; a time that only release 0.6 has archived is still taken for a cluster time
 - **Found by:** a tester (a model)
 - **Test:** `WallClockStepTest`, `ArchiverTest.TimesOfForgottenEpochsAreRefused`, `ShardReportTest.TimesAreWallClockTimes`; `ArchiverTest.TimeWithoutArchivedWallOffsetIsExactOrRefused` has the expected failure
 

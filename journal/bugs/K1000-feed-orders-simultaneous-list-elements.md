@@ -1,6 +1,6 @@
 # K1000: The change feed can misorder list elements of one microsecond
 
-- **State:** open
+- **State:** [reverted with its feature](../reverted-features.md), without a fix
 - **Found by:** reading
 - **Test:** none
 

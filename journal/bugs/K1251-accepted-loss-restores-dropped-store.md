@@ -1,6 +1,6 @@
 # K1251: `repair --accept-loss` restores rows of a dropped table
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a tester (a model)
 - **Test:** `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc`
 

@@ -1,6 +1,6 @@
 # K1306: A list write without a timestamp that waited in a paused node undoes a later removal
 
-- **State:** partly fixed
+- **State:** fixed, except for [K1466](K1466-old-acceptor-grants-conflicting-claims.md)
 - **Found by:** a tester (a model) of the fix of K1300
 - **Test:** `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval`
 

@@ -1,6 +1,6 @@
 # K1544: One tenant can use up a node's limit on indexes
 
-- **State:** fixed
+- **State:** partly fixed; beyond its share, a keyspace's own queries scan
 - **Found by:** a review of the known issues (a model)
 - **Test:** `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother`
 

@@ -1,6 +1,6 @@
 # K977: A node that missed the end of a storage quota calls writes invalid
 
-- **State:** fixed
+- **State:** fixed, and then [reverted with its feature](../reverted-features.md)
 - **Found by:** tests aimed at the new code, before its release
 - **Test:** `test_node_that_missed_the_end_of_a_quota_does_not_call_a_write_invalid` in `tests/integration/test_usage.py`
 

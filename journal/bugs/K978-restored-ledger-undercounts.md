@@ -1,6 +1,6 @@
 # K978: A node with a restored disk does not count its next requests
 
-- **State:** fixed
+- **State:** fixed, and then [reverted with its feature](../reverted-features.md)
 - **Found by:** tests aimed at the new code, before its release
 - **Test:** `test_node_with_restored_disk_counts_its_next_requests` in `tests/integration/test_usage.py`
 

@@ -1,6 +1,6 @@
 # K979: `stored_bytes` is wrong by a factor of 70 for data that compresses unevenly
 
-- **State:** fixed
+- **State:** fixed, and then [reverted with its feature](../reverted-features.md)
 - **Found by:** tests aimed at the new code, before its release
 - **Test:** `test_size_is_right_when_parts_of_a_partition_compress_differently` in `tests/integration/test_usage.py`
 

@@ -1,6 +1,6 @@
 # K980: A window lacks changes after a recovery has lost the enabling of its feed
 
-- **State:** fixed
+- **State:** fixed, and then [reverted with its feature](../reverted-features.md)
 - **Found by:** a tester who aimed at the change feed
 - **Test:** `tests/fault/test_archive_faults.py::test_recovery_ends_the_series`
 
