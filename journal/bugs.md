@@ -727,7 +727,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K1680](bugs/K1680-paused-alterations-are-reordered.md) | A healthy cluster refuses `ALTER TABLE ... WITH` | fixed | `FinalizedSchemaRaceTest.PauseDoesNotReorderOptionChanges`, `OptionSeriesTest.OneClientPausesForWrites` |
 | [K1681](bugs/K1681-concurrent-option-changes-never-pause.md) | Option changes of several clients leave writes no pause | open | `OptionSeriesTest.SeveralClientsPauseForWrites` |
 | [K1682](bugs/K1682-collector-removes-copies-of-lost-tables.md) | The fence collector removes the definition copies of lost tables | fixed | `FenceCollectorTest.KeepsTheCopiesOfObjectsThatAreLostWithoutADrop` |
-| [K1683](bugs/K1683-truncation-fence-counts-as-drop.md) | A table that is lost just after a truncation loses its definition copies | open | `FenceCollectorTest.KeepsTheCopiesOfATableThatIsLostAfterATruncation` |
+| [K1683](bugs/K1683-truncation-fence-counts-as-drop.md) | A table that is lost just after a truncation loses its definition copies | fixed | `FenceCollectorTest.KeepsTheCopiesOfATableThatIsLostAfterATruncation` |
 | [K1670](bugs/K1670-claimed-writes-exceed-target-latency.md) | One short pause fails a third of a bulk load without timestamps on the WAN | fixed | `LateWriteLimitTest.GrowsAtTheWanLatencyOfClaimedWrites` |
 | [K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md) | Part of a backlog without timestamps fails beside a slow replica or on one counter | open | `UncertainArrivalTest.SlowThirdReplicaDoesNotDelayWrite` |
 | [K1780](bugs/K1780-link-faster-than-floor.md) | A lagging client's write can lose on a link that is faster than the link floor | open | None |

@@ -14,7 +14,7 @@ The fix of [K1560](K1560-definition-copies-outlive-drops.md) took a missing desc
 
 ## Fix
 
-A copy is removed only if its table or keyspace has a fence and no descriptor, or if its keyspace exists and lacks the type. [K1683](K1683-truncation-fence-counts-as-drop.md) remains.
+A copy is removed only if its table or keyspace has a fence and no descriptor, or if its keyspace exists and lacks the type. [K1683](K1683-truncation-fence-counts-as-drop.md) excludes the fence of a truncation.
 
 ## Cost
 

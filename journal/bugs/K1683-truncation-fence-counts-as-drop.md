@@ -1,6 +1,6 @@
 # K1683: A table that is lost just after a truncation loses its definition copies
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a review of the fix of K1682
 - **Test:** `FenceCollectorTest.KeepsTheCopiesOfATableThatIsLostAfterATruncation`
 
@@ -14,8 +14,12 @@ A truncation and a drop write the same fence, so a fence without a descriptor co
 
 ## Fix
 
-Not attempted. A table's drop needs a fence of its own, as a keyspace's has.
+The fence of a drop also sets attribute 1 of its row, and only such a fence lets the collector remove definition copies. A truncation and a recovery write plain fences.
+Any fence without a descriptor still removes the floor, as in release 0.6. The cell merges with the plain fence that each replica applies locally, also in release 0.6.
+
+A second fence of generation 0, as a keyspace has, was rejected: it doubles a drop's writes, and the collector could remove it while the descriptor is still dropping.
+A higher version for the row marker failed, because a read does not return the marker.
 
 ## Cost
 
-None yet.
+One empty cell per fence. The copies of a table that release 0.6 drops stay on disk.

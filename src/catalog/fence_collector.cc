@@ -26,6 +26,7 @@ constexpr size_t kMaxConcurrentShardCount = 64;
 constexpr Duration kRemovalInterval = std::chrono::milliseconds(50);
 // The drop of a type leaves no fence, so every so many passes also look for definition copies without one.
 constexpr size_t kPassesPerCopySearch = 20;
+constexpr AttributeId kDropAttribute = 1;
 
 uint64_t read_object_id(std::string_view key) { return ByteReader(key).read_fixed<uint64_t>(); }
 
@@ -35,6 +36,18 @@ bool has_table(const std::set<StoreName>& stores, uint64_t table_id) {
 }
 
 }  // namespace
+
+std::string make_drop_fence_mutation(const StoreName& store_name) {
+  const std::string plain_fence = make_fence_mutation(store_name);
+  const MutationHeader header = read_mutation_header(plain_fence).value_or(MutationHeader{});
+  MutationBuilder builder(kFenceStore, header.partition_key);
+  builder.begin_versioned_row("", header.version);
+  builder.set_row_marker();
+  builder.set_cell(kDropAttribute, {});
+  std::string mutation = builder.finish_mutation();
+  stamp_mutation(mutation, header.version);
+  return mutation;
+}
 
 void FenceCollector::set_enabled(bool is_enabled) {
   is_enabled_ = is_enabled;
@@ -68,6 +81,7 @@ void FenceCollector::list_rows(const StoreName& store_name, std::string resume_p
         for (ResultRow row; reader.read_row(row);) {
           Row& added =
               rows_.emplace_back(Row{store_name, std::string(row.partition_key), std::string(row.clustering_key)});
+          added.is_drop_fence = store_name == kFenceStore && !row.cells.empty();
           if (Cell cell; !row.clustering_key.empty() && RecordReader(row.cells).read_cell(cell)) {
             added.revision = cell.version.clock_micros;
             type_names_.try_emplace(read_object_id(row.clustering_key));
@@ -105,7 +119,7 @@ bool FenceCollector::is_copy_needed(const Row& row, const std::set<uint64_t>& dr
   const auto entry = type_names_.find(object_id);
   if (entry == type_names_.end()) return true;
   const std::optional<std::set<std::string>>& names = entry->second;
-  // A descriptor may also be missing because its shard was lost, so only a fence proves a drop.
+  // A descriptor may also be missing because its shard was lost, so a drop needs its own fence.
   if (!names) return !dropped_ids.contains(object_id);
   // The subject is a type's name, which a dot and a field's index may follow.
   const std::string subject = row.clustering_key.substr(sizeof(object_id));
@@ -113,15 +127,20 @@ bool FenceCollector::is_copy_needed(const Row& row, const std::set<uint64_t>& dr
 }
 
 void FenceCollector::select_candidates(const std::set<StoreName>& described_stores) {
-  std::set<uint64_t> dropped_ids;
+  std::set<uint64_t> undescribed_ids;  // The objects with a fence and no descriptor.
+  std::set<uint64_t> dropped_ids;      // Those among them whose fence is that of a drop.
   std::vector<Row> candidates;
   for (Row& row : rows_) {  // The fences come first.
     if (const std::optional<StoreName> store_name =
             get_fenced_store({.store_name = row.store_name, .partition_key = row.partition_key})) {
       if (described_stores.contains(*store_name)) continue;
-      if (!has_table(described_stores, store_name->table_id)) dropped_ids.insert(store_name->table_id);
+      if (!has_table(described_stores, store_name->table_id)) {
+        undescribed_ids.insert(store_name->table_id);
+        if (row.is_drop_fence) dropped_ids.insert(store_name->table_id);
+      }
     } else if (const uint64_t object_id = read_object_id(row.partition_key);
-               object_id == kDefinitionCopyId ? is_copy_needed(row, dropped_ids) : !dropped_ids.contains(object_id)) {
+               object_id == kDefinitionCopyId ? is_copy_needed(row, dropped_ids)
+                                              : !undescribed_ids.contains(object_id)) {
       continue;
     }
     candidates.push_back(std::move(row));

@@ -14,11 +14,15 @@
 
 namespace tidemark::catalog {
 
+// Like make_fence_mutation, but the fence also proves that its table or keyspace was dropped. A truncation and a
+// recovery write plain fences, and so does a drop by release 0.6.
+std::string make_drop_fence_mutation(const StoreName& store_name);
+
 // Removes the drop fences that no request can meet any more, the revision floors of their tables and keyspaces, and the
 // definition copies of dropped tables, types and keyspaces.
 //
 // 1. A fence is a candidate if no descriptor that is read after it names its store. A copy is one if its table or
-//    keyspace has such a fence and no descriptor, or if its keyspace's descriptor lacks its type.
+//    keyspace has no descriptor and such a fence proves its drop, or if its keyspace's descriptor lacks its type.
 // 2. Once every replica's closed timestamp has passed that check, no replica can return an older descriptor.
 // 3. Once the cached descriptors and their requests have expired too, the fence row is deleted in every shard. Its
 //    tombstone still fences until it is purged, which happens only when replicas refuse the versions of all earlier
@@ -39,6 +43,7 @@ class FenceCollector {
     std::string partition_key;
     std::string clustering_key;  // Empty unless it is a definition copy.
     uint64_t revision = 0;       // Of a definition copy.
+    bool is_drop_fence = false;
   };
 
   void start_pass();

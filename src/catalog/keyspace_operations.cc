@@ -1,5 +1,6 @@
 #include "catalog/keyspace_operations.h"
 
+#include "catalog/fence_collector.h"
 #include "catalog/removal_notice.h"
 #include "catalog/restore_mark.h"
 #include "catalog/role_operations.h"
@@ -7,7 +8,6 @@
 #include "catalog/type_operations.h"
 #include "catalog/write_block.h"
 #include "catalog/write_pause.h"
-#include "model/mutation.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -315,8 +315,8 @@ void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, 
   const auto start_step = [&context, keyspace, revision, is_announced](size_t index, StatusCallback on_step) {
     if (index == 0) return drop_tables(context, keyspace, revision, is_announced, std::move(on_step));
     // No table has this id. The fence tells the FenceCollector that the keyspace's floor is obsolete.
-    context.fence_queue.write_fence(keyspace.keyspace_id(), make_fence_mutation({.table_id = keyspace.keyspace_id()}),
-                                    std::move(on_step));
+    context.fence_queue.write_fence(keyspace.keyspace_id(),
+                                    make_drop_fence_mutation({.table_id = keyspace.keyspace_id()}), std::move(on_step));
   };
   run_steps(2, 2, start_step,
             [&context, key = make_keyspace_key(keyspace.name()), free_name,

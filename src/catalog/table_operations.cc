@@ -7,6 +7,7 @@
 #include "catalog/backfill_mode.h"
 #include "catalog/counter_tables.h"
 #include "catalog/definition_copies.h"
+#include "catalog/fence_collector.h"
 #include "catalog/index_operations.h"
 #include "catalog/recovery_ids.h"
 #include "catalog/removal_notice.h"
@@ -519,7 +520,8 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
     edit.is_awaited = is_awaited;
     return edit;
   };
-  context.fence_queue.write_fence(table.keyspace_id(), make_fence_mutation(get_store_name(table)),
+  const auto make_fence = table.state() == OBJECT_STATE_DROPPING ? make_drop_fence_mutation : make_fence_mutation;
+  context.fence_queue.write_fence(table.keyspace_id(), make_fence(get_store_name(table)),
                                   [&context, key = make_table_key(table), edit_fenced_table,
                                    on_done = std::move(on_done)](const absl::Status& status) mutable {
                                     if (!status.ok()) return on_done(status);

@@ -1,7 +1,6 @@
 // K1560: nothing of a dropped table, type or keyspace stays in the shards' system stores.
 
 #include "catalog_fixture.h"
-#include "support/open_bugs.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -95,12 +94,22 @@ TEST_F(FenceCollectorTest, KeepsTheCopiesOfObjectsThatAreLostWithoutADrop) {
   EXPECT_EQ(count_rows_after(15min), 4);
 }
 
+// K1683.
 TEST_F(FenceCollectorTest, KeepsTheCopiesOfATableThatIsLostAfterATruncation) {
   create_table_with_copies();
   ASSERT_THAT(run_change(3, &Catalog::truncate_table, make_reference("lost")), Yields(true));
   erase_descriptors();
   // Of the four rows, recovery does not need the table's floor.
-  test::expect_open_bug("K1683", count_rows_after(15min) >= 3);
+  EXPECT_EQ(count_rows_after(15min), 3);
+  EXPECT_EQ(get_cluster().count_rows(kFenceStore), 0);
+}
+
+TEST_F(FenceCollectorTest, RemovesTheCopiesOfATableThatIsDroppedAfterATruncation) {
+  create_table_with_copies();
+  ASSERT_THAT(run_change(3, &Catalog::truncate_table, make_reference("lost")), Yields(true));
+  ASSERT_THAT(drop_table(3, "lost"), Yields(true));
+  EXPECT_EQ(count_rows_after(15min), 2);  // The keyspace's floor and the type's copy.
+  EXPECT_EQ(get_cluster().count_rows(kFenceStore), 0);
 }
 
 }  // namespace
