@@ -1,7 +1,8 @@
 # Bugs
 
 Each file has the symptom, the cause, the fix with its failed attempts, and the cost. K1 to K120 were found on release 0.4.
-A bug that is not wholly fixed is also among the [known issues](../README.md#known-issues). F1 to F76 and L1 to L42 were found on release 0.6.
+A bug that is not wholly fixed is also among the [known issues](../README.md#known-issues). F1 to F76 were found on release 0.6, and the ids with L were among its limits and [leads](untested-leads.md).
+An obsolete bug needs a release or a format with which 0.7 does not run.
 
 | Id | Bug | State | Test |
 | --- | --- | --- | --- |
@@ -482,7 +483,7 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [K931](bugs/K931-recovery-continues-in-wrong-store-format.md) | A recovery continues a truncated table in a store that lacks its rows | fixed | `tests/regression/recovery/test_recovery_of_tables.py::test_floors_and_fences_of_lost_changes_block_nothing` |
 | [K950](bugs/K950-restore-lacks-undecided-generation.md) | A restore lacks a generation that was decided during the last round | fixed | `ArchiverTest.EndsBeforeAWriteToAGenerationThatItDoesNotKnow` |
 | [K975](bugs/K975-restore-through-previous-release.md) | A restore through nodes of release 0.5 breaks a counter table | fixed | `tests/upgrade/test_backup_releases.py::test_backup_of_finalized_cluster_needs_a_finalized_target` |
-| [K932](bugs/K932-archiver-waits-for-idle-shards.md) | The archiver waits 40 s for idle shards | fixed | `tests/integration/test_tenant_move.py` |
+| [K932](bugs/K932-archiver-waits-for-idle-shards.md) | The archiver waits 40 s for idle shards (F35, F36) | fixed | `tests/integration/test_tenant_move.py` |
 | [K951](bugs/K951-restore-takes-wall-time-for-cluster-time.md) | A restore takes a wall clock time for a cluster time | fixed | `ArchiverTest.TimesOfForgottenEpochsAreRefused` |
 | [K952](bugs/K952-delayed-serial-read-is-invalid.md) | A delayed `SERIAL` read gets `Invalid` | fixed | `tests/regression/write_order/test_delayed_serial_read.py` |
 | [K953](bugs/K953-schema-statements-exceed-java-timeout.md) | Three schema statements exceed the Java driver's default timeout | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_java_schema_change_outlasts_the_default_timeout` |
@@ -534,6 +535,8 @@ A bug that is not wholly fixed is also among the [known issues](../README.md#kno
 | [F39](bugs/F39-truncations-stop-archiver.md) | One tenant's truncations end the archiver of all tenants | fixed | `TruncationArchiveTest` and `NeighborFailureTest` in `tests/unit/cli/archiver_test.cc` |
 | [F40](bugs/F40-archiver-stalls-after-replacements.md) | The archiver stalls once the nodes that it knew are replaced | fixed | `tests/regression/backup/test_archive_beside_changes.py::test_archiver_follows_the_replacement_of_every_node` |
 | [F41](bugs/F41-repeated-restore-fails-after-alter.md) | An interrupted `restore --at` cannot be repeated after `ALTER TABLE ADD` | fixed | `tests/regression/backup/test_archive_beside_changes.py::test_interrupted_restore_is_repeated_after_new_columns` |
+| [F42](bugs/F42-logged-batches-fail-mixed-backups.md) | Logged batches through an upgraded node make every backup of a mixed cluster fail | obsolete | None |
+| [F43](bugs/F43-clock-step-refuses-writes-in-format-4.md) | In format 4, a step of the time servers' clocks makes upgraded nodes refuse all writes | obsolete | None |
 | [F44](bugs/F44-stop-permitted-beside-slow-replica.md) | `--can-stop` permits a stop beside a replica that is too slow to commit | fixed | `ClusterStatusTest.NodeCannotStopBesideSlowDisk`, `ClusterStatusTest.SlowLinkMakesTheThirdNodeIndispensable`, `tests/regression/membership/test_refused_member_changes.py` |
 | [F45](bugs/F45-voided-entry-freezes-evicted-copy.md) | One unacknowledged write of an evicted node makes `recover` refuse | fixed | `VoidedEntryDoesNotFreezeEvictedCopy` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
 | [F46](bugs/F46-orphaned-stores-exceed-request-limit.md) | `recover --drop-orphaned-stores` fails for 80 tables | fixed | `tests/regression/recovery/test_stores_of_lost_descriptors.py::test_many_orphaned_stores_are_dropped` |
