@@ -90,6 +90,7 @@ differential-test: build python-environment
 
 lint: packages configure
 	ninja -C build/release -j $(JOBS)
+	ninja -C build/release -t missingdeps
 	scripts/lint.sh
 
 test-asan: SANITIZER := address,undefined

@@ -737,3 +737,4 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1781](bugs/K1781-new-call-joins-equal-write.md) | A new call with an earlier write's timestamp and changes can lose to a write of the meantime | open | None |
 | [K1782](bugs/K1782-cluster-time-resumes-behind.md) | TTLs end late after a power loss of all nodes beside a wall clock that is behind | open | None |
 | [K1783](bugs/K1783-hot-tenant-raises-other-latency.md) | A tenant that overloads a shard raises other tenants' latency | open | None |
+| [K1790](bugs/K1790-fresh-build-lacks-generated-header.md) | A fresh build can fail for a missing generated header | fixed | `ninja -t missingdeps` in `make lint` |

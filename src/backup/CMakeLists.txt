@@ -1,1 +1,1 @@
-tidemark_add_module(backup tidemark_batch tidemark_catalog tidemark_lifecycle tidemark_net zstd)
+tidemark_add_module(backup tidemark_batch tidemark_catalog tidemark_cluster tidemark_lifecycle tidemark_net zstd)
