@@ -64,7 +64,7 @@ cluster-test: fault-tools loadgen driver-clients previous-releases python-enviro
 	scripts/install_packages.sh chromium chromium-sandbox
 	scripts/run_cluster_tests.sh $(PYTEST_WORKERS) $(PYTEST_ARGUMENTS)
 
-FAULTS ?= 1000
+FAULTS ?= 1200
 fault-test: fault-tools
 	PYTHONPATH=tests $(PYTHON) -m fault.history --faults $(FAULTS) $(ARGUMENTS)
 

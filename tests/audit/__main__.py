@@ -22,6 +22,7 @@ from support.cluster import BINARY, ROOT_DIRECTORY
 
 CLONE_NEWNET = 0x40000000
 WANS = ["none", CLOSE_WAN, "reference", "lossy"]
+WANS_WITHOUT_HISTORY = ["none", "none", "reference", "lossy"]
 # A foreign directory needs an earlier cluster, which only tests/fault/history creates.
 OWN_ACCIDENT_KINDS = [kind for kind in ACCIDENT_KINDS if kind.inject_fault is not mount_foreign_directory]
 ALL_FAULT_KINDS = [*FAULT_KINDS, *OWN_ACCIDENT_KINDS, *ADDED_FAULT_KINDS, DROP_PACKETS]
@@ -30,12 +31,12 @@ ALL_FAULT_KINDS = [*FAULT_KINDS, *OWN_ACCIDENT_KINDS, *ADDED_FAULT_KINDS, DROP_P
 def parse_arguments() -> argparse.Namespace:
     names = [kind.name for kind in ALL_FAULT_KINDS]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--trials", type=int, default=20, help="each has a new cluster")
+    parser.add_argument("--trials", type=int, default=40, help="each has a new cluster; odd seeds add archives")
     parser.add_argument("--faults-per-trial", type=int, default=25)
     parser.add_argument("--jobs", type=int, default=3, help="trials at a time; each uses about two cores")
     parser.add_argument("--first-seed", type=int, default=random.randrange(1 << 30), help="trials count up from it")
     parser.add_argument("--kinds", nargs="+", choices=names, default=names, metavar="KIND", help="of fault")
-    parser.add_argument("--wans", nargs="+", choices=WANS, default=WANS, help="each trial draws one")
+    parser.add_argument("--wans", nargs="+", choices=WANS, help="each trial draws one of these, not a default")
     parser.add_argument("--background-rate", type=int, default=2000, help="requests/s of the load generator")
     parser.add_argument("--memory-mib", type=int, default=Trial.memory_mib, help="each node's limit")
     parser.add_argument("--binary", type=Path, default=BINARY, help="what the nodes run")
@@ -44,13 +45,18 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def has_history(seed: int) -> bool:
+    """Half of the trials run without a history, as keyspaces do by default."""
+    return seed % 2 == 1
+
+
 def plan_trial(arguments: argparse.Namespace, seed: int) -> Trial:
     generator = random.Random(seed)
     return Trial(
         seed,
         arguments.faults_per_trial,
         node_count=generator.choice([3, 3, 4, 6, 9]),
-        wan=generator.choice(arguments.wans),
+        wan=generator.choice(arguments.wans or (WANS if has_history(seed) else WANS_WITHOUT_HISTORY)),
         log_cap_mib=generator.choice([1, 16384]),
         memory_mib=arguments.memory_mib,
         binary=arguments.binary.resolve(),
@@ -70,7 +76,7 @@ def report_trial(arguments: argparse.Namespace, seed: int) -> Report:
     enter_network_namespace()
     trial, directory = plan_trial(arguments, seed), arguments.directory.resolve() / f"seed-{seed}"
     shutil.rmtree(directory, ignore_errors=True)
-    report = run_trial(trial, arguments.background_rate, directory, has_features=True)
+    report = run_trial(trial, arguments.background_rate, directory, has_features=True, has_history=has_history(seed))
     summary = f"{trial}, upgrade={bool(trial.previous_binary)}, {report.operation_counts.total()} requests"
     if report.failures:
         print(f"FAILED {summary}", *report.failures, f"History and logs: {directory}", sep="\n", flush=True)

@@ -129,17 +129,11 @@ class Client:
         operation.end, operation.region = time.monotonic(), self._region
         if self._has_erratic_clock:
             operation.max_age_error_seconds = MAX_WRITE_AGE_SECONDS
+            if "was not executed: its timestamp" in operation.error:
+                operation.outcome = Outcome.REFUSED
         elif not self._is_settled(operation.start):
             operation.max_age_error_seconds = MAX_WALL_CLOCK_LEAD_SECONDS
             self._count_window(operation)
-        # A SERIAL read that was delayed beyond the limit is refused on a healthy cluster too.
-        is_delayed_read = (
-            kind == "serial_read"
-            and operation.end - operation.apparent_start > MAX_WRITE_AGE_SECONDS
-            and "s behind the cluster" in operation.error
-        )
-        if (self._has_erratic_clock or is_delayed_read) and "was not executed: its timestamp" in operation.error:
-            operation.outcome = Outcome.REFUSED
         self._history.append(operation)
         if not operation.is_success:
             time.sleep(0.05)

@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 
 STATIC_ROW = -1
 LAST_ROW = 1 << 30
-# The value of a cell that only one write can store, such as one increment of a counter. No write has this id.
+COUNTER_COLUMN = "parcels"
+# The value of each cell of COUNTER_COLUMN, which stands for one increment. No write has this id.
 ONLY_WRITE = 0
 operation_ids = itertools.count(1)
 

@@ -90,6 +90,7 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [replace(FIRST, outcome=Outcome.REFUSED)],
         [replace(FIRST, outcome=Outcome.UNKNOWN)],
     ),
+    "value is zeroed": ("P1 value without a write", [FIRST], [make_read(2, {STATUS: 0})], [make_read(2, {STATUS: 1})]),
     "invalid write is visible": (
         "P1 value without a write",
         [make_access("create_table", 5), make_read(1, {STATUS: 2}), make_delete(1, None)],

@@ -54,7 +54,13 @@ def record_peak_memory(cluster: LocalCluster, auditor: Auditor, limit_mib: int) 
 
 
 def audit_cluster(
-    trial: Trial, cluster: LocalCluster, auditor: Auditor, rate: int, has_features: bool, report: Report
+    trial: Trial,
+    cluster: LocalCluster,
+    auditor: Auditor,
+    rate: int,
+    has_features: bool,
+    has_history: bool,
+    report: Report,
 ) -> list[Violation]:
     target = FaultyCluster(cluster, auditor, trial.binaries, trial.wan == CLOSE_WAN)
 
@@ -64,12 +70,13 @@ def audit_cluster(
     def start_features() -> None:
         if has_features:
             auditor.start_feature_workloads()
+        if has_history:
             auditor.start_archives(run_admin, cluster.directory / "archives")
 
     target.wait_until_recovered()
     options = {"rate": rate, "records": rate * 15, "duration": "2h", "request_timeout": "10s", "stage_timeout": "1m"}
     with start_load(cluster, **options) as load:
-        auditor.start_workloads(has_history=has_features and not trial.previous_binary)
+        auditor.start_workloads(has_history=has_history and not trial.previous_binary)
         auditor.start_backups(run_admin, cluster.directory / "backup")
         inject_faults(trial, target, report, start_features)
         auditor.stop_workloads()
@@ -78,7 +85,7 @@ def audit_cluster(
         stop_time = time.monotonic()
         cluster.verify_replicas(CONVERGENCE_SECONDS, index=target.member_indexes[0])
         violations = check_final_state(auditor, stop_time)
-        if has_features:
+        if has_history:
             auditor.restore_archives()
             violations = check_history(auditor.history)
         # The load generator does not follow membership changes, after which it may be unable to read its data back.
@@ -90,10 +97,13 @@ def audit_cluster(
     return violations
 
 
-def run_trial(trial: Trial, background_rate: int, output_directory: Path, has_features: bool = False) -> Report:
+def run_trial(
+    trial: Trial, background_rate: int, output_directory: Path, has_features: bool = False, has_history: bool = False
+) -> Report:
     """Leaves the history and the nodes' logs in `output_directory`.
 
-    `has_features` adds the workloads that need format 5, and about a minute for their last restores and reads.
+    `has_features` adds the workloads that need format 5. `has_history` gives the tenants' keyspaces a history, and
+    adds their archives and about a minute for the last restores.
     """
     report = Report()
     output_directory.mkdir(parents=True)
@@ -103,7 +113,7 @@ def run_trial(trial: Trial, background_rate: int, output_directory: Path, has_fe
         endpoints = [Endpoint(node.cql_host, node.cql_port) for node in cluster.nodes]
         with closing(Auditor(endpoints, cluster.admin_credentials, trial.seed)) as auditor:
             try:
-                violations = audit_cluster(trial, cluster, auditor, background_rate, has_features, report)
+                violations = audit_cluster(trial, cluster, auditor, background_rate, has_features, has_history, report)
             except (AssertionError, RuntimeError, TimeoutError):
                 report.failures.append(traceback.format_exc())
                 auditor.stop_workloads()

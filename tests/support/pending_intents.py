@@ -2,11 +2,19 @@
 
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
+from functools import partial
 
-from support.cluster import LocalCluster, Node
+from support.cluster import BINARY, LocalCluster, Node
 from support.file_damage import LOG_SEGMENTS
 from support.item_table import open_calibrated_client, run_statement
-from support.releases import NEW_FORMAT, finalize_upgrade, get_old_binary, upgrade_from_old_format
+from support.releases import (
+    NEW_FORMAT,
+    OLD_FORMAT,
+    finalize_upgrade,
+    get_old_binary,
+    read_active_format,
+    upgrade_to_old_format,
+)
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 from support.waiting import wait_until
 
@@ -39,20 +47,40 @@ def send_in_partition(cluster: LocalCluster, texts: Sequence[str]) -> None:
         assert ACKNOWLEDGED not in [get_outcome(future) for future in futures]
 
 
+def upgrade_without_seal(cluster: LocalCluster) -> None:
+    """Takes the partitioned node 0 and its peers from UNSEALED_FORMAT to this release, and leaves all links cut.
+
+    Two peers that are connected for 5 s in OLD_FORMAT would seal the streams of node 0, and so void its intents.
+    """
+    cluster.kill_nodes(0)
+    upgrade_to_old_format(cluster, 0)
+    cluster.partition_nodes(1)
+    cluster.restart_nodes(1, 2, binary=BINARY, wait=False)
+    for index in (1, 2):
+        wait_until(partial(cluster.fetch_admin_page, "/v1/node", index), f"node {index} runs", 60, (OSError,))
+    cluster.restart_nodes(0, binary=BINARY, wait=False)
+    wait_until(lambda: read_active_format(cluster, 0) == OLD_FORMAT, "node 0 has learned of the finalization")
+    cluster.read_status()
+
+
 def abandon_batches(
     cluster: LocalCluster, values_by_keys: Mapping[range, str], min_intent_count: int, recovery_format: int
 ) -> None:
     """Leaves the logged batches to this release's recovery in `recovery_format`. Requires UNSEALED_FORMAT.
 
     A partition fails this release's batches at their reservations, and its delay cannot span hundreds of those. So node
-    0 runs release 0.5, which has no reservations, until it has logged the intents.
+    0 runs release 0.5, which has no reservations, until it has logged the intents. The partition ends only when all
+    nodes run this release, so that no earlier one transfers or recovers them.
     """
     cluster.restart_nodes(0, binary=get_old_binary(UNRESERVED_RELEASE_FORMAT))
     send_in_partition(cluster, [make_update_batch("BATCH", keys, value) for keys, value in values_by_keys.items()])
-    assert count_logged_intents(cluster.nodes[0]) >= min_intent_count
-    cluster.restart_nodes(0, binary=get_old_binary(), wait=False)
+    upgrade_without_seal(cluster)
+    intent_counts = [count_logged_intents(node) for node in cluster.nodes]
+    assert intent_counts[0] >= min_intent_count
+    assert intent_counts[1:] == [0, 0], "an intent has replicated before this release started"
+    cluster.reset_links()
     cluster.heal_partitions()
-    upgrade_from_old_format(cluster)
+    cluster.wait_until_serving()
     if recovery_format == NEW_FORMAT:
         finalize_upgrade(cluster, index=1)
 

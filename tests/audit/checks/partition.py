@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from graphlib import CycleError, TopologicalSorter
 
 from audit.checks.cluster_time import ClusterTime
-from audit.history import ONLY_WRITE, Cell, Change, Operation, Read, Violation
+from audit.history import COUNTER_COLUMN, ONLY_WRITE, Cell, Change, Operation, Read, Violation
 
 # For each host, the first answer that proved some fact.
 Evidence = dict[str, Operation]
@@ -113,7 +113,8 @@ class PartitionCheck:
         shown: dict[Cell, Operation] = {}
         for cell, value in read.cells.get(self._partition, []):
             puts = self._puts.get(cell, {})
-            write = next(iter(puts.values()), None) if value == ONLY_WRITE else puts.get(value)
+            is_increment = cell.column == COUNTER_COLUMN and value == ONLY_WRITE
+            write = next(iter(puts.values()), None) if is_increment else puts.get(value)
             if not write or not may_reflect(operation, write) or not read.span.contains_cell(cell):
                 message = f"partition {self._partition} {cell} has the value {value} of a refused or unknown write"
                 yield Violation("P1 value without a write", message, [operation])

@@ -26,7 +26,7 @@ CLUSTER_PROFILES = [
 def parse_arguments() -> argparse.Namespace:
     names = [kind.name for kind in FAULT_KINDS + ACCIDENT_KINDS]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--faults", type=int, default=1000, help="in total")
+    parser.add_argument("--faults", type=int, default=1200, help="in total; 300 cover each profile once")
     parser.add_argument("--faults-per-trial", type=int, default=25, help="each trial has a new cluster")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 5 // 8), help="clusters")
     parser.add_argument("--first-seed", type=int, default=random.randrange(1 << 30), help="trials count up from it")

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from fault.history.faulty_cluster import RECOVERY_TIMEOUT_SECONDS, FaultyCluster
 from support.cluster import Node
@@ -176,9 +177,14 @@ def wipe_disk(target: FaultyCluster, generator: random.Random) -> Fault:
         yield f"node {index}"
 
 
-def wipe_disk_beside_stale_replica(target: FaultyCluster, generator: random.Random) -> Fault:
-    """The empty node reaches only the region that missed the last writes; the region that has them is paused."""
-    index, cluster = choose_disk_to_lose(target, generator), target.cluster
+def lose_disk_beside_stale_replica(
+    target: FaultyCluster, generator: random.Random, index: int, disk_copy: Path | None
+) -> Fault:
+    """Wipes the node's disk, or restores `disk_copy`.
+
+    The node then reaches only the region that missed the last writes; the region that has them is paused.
+    """
+    cluster = target.cluster
     stale_indexes, current_indexes = (
         [member for member in target.member_indexes if member % 3 == (index + offset) % 3]
         for offset in generator.sample([1, 2], 2)
@@ -187,8 +193,11 @@ def wipe_disk_beside_stale_replica(target: FaultyCluster, generator: random.Rand
     time.sleep(1.5)
     cluster.pause_nodes(*current_indexes)
     target.busy_indexes.update(current_indexes)
-    with damage_disk(target, index, is_latent=False):
-        cluster.wipe_disk(index)
+    with damage_disk(target, index, is_latent=disk_copy is not None):
+        if disk_copy:
+            cluster.restore_disk(index, disk_copy)
+        else:
+            cluster.wipe_disk(index)
         # Discards the writes that the partition holds back.
         cluster.reset_links()
         target.heal_links()
@@ -196,6 +205,10 @@ def wipe_disk_beside_stale_replica(target: FaultyCluster, generator: random.Rand
     yield f"node {index}, stale {stale_indexes}, paused {current_indexes}"
     cluster.resume_nodes(*current_indexes)
     target.busy_indexes.difference_update(current_indexes)
+
+
+def wipe_disk_beside_stale_replica(target: FaultyCluster, generator: random.Random) -> Fault:
+    yield from lose_disk_beside_stale_replica(target, generator, choose_disk_to_lose(target, generator), None)
 
 
 def corrupt_disk(target: FaultyCluster, generator: random.Random) -> Fault:
@@ -217,26 +230,43 @@ def corrupt_disk(target: FaultyCluster, generator: random.Random) -> Fault:
         yield f"node {index}: {damage} {path.relative_to(directory)} at {offset} of {len(contents)}"
 
 
-def restore_old_disk(target: FaultyCluster, generator: random.Random) -> Fault:
-    """Keeps the peers reachable until the old disk is detected; see the restored-disk window in docs/guarantees.md."""
-    index = choose_disk_to_lose(target, generator)
+def copy_disk(target: FaultyCluster, index: int) -> None:
     cluster = target.cluster
-    if index not in target.disk_copies or generator.random() < 0.5:
-        target.disk_copies[index] = cluster.directory / f"disk-copy-{index}"
-        shutil.rmtree(target.disk_copies[index], ignore_errors=True)
-        cluster.pause_nodes(index)
-        cluster.copy_disk(index, target.disk_copies[index])
-        cluster.resume_nodes(index)
-        time.sleep(2)
-    report_count = target.count_lost_disk_reports(index)
-    with damage_disk(target, index, is_latent=True):
-        cluster.restore_disk(index, target.disk_copies[index])
+    target.disk_copies[index] = cluster.directory / f"disk-copy-{index}"
+    shutil.rmtree(target.disk_copies[index], ignore_errors=True)
+    cluster.pause_nodes(index)
+    cluster.copy_disk(index, target.disk_copies[index])
+    cluster.resume_nodes(index)
+    time.sleep(2)
+
+
+def wait_for_old_disk_check(target: FaultyCluster, index: int, report_count: int) -> None:
     wait_until(
         lambda: target.count_lost_disk_reports(index) > report_count or target.is_ready(index),
         f"node {index} detects its old disk or is ready",
         RECOVERY_TIMEOUT_SECONDS,
     )
+
+
+def restore_old_disk(target: FaultyCluster, generator: random.Random) -> Fault:
+    """Keeps the peers reachable until the old disk is detected; see the restored-disk window in docs/guarantees.md."""
+    index = choose_disk_to_lose(target, generator)
+    cluster = target.cluster
+    if index not in target.disk_copies or generator.random() < 0.5:
+        copy_disk(target, index)
+    report_count = target.count_lost_disk_reports(index)
+    with damage_disk(target, index, is_latent=True):
+        cluster.restore_disk(index, target.disk_copies[index])
+    wait_for_old_disk_check(target, index, report_count)
     yield f"node {index}"
+
+
+def restore_old_disk_beside_stale_replica(target: FaultyCluster, generator: random.Random) -> Fault:
+    index = choose_disk_to_lose(target, generator)
+    copy_disk(target, index)
+    report_count = target.count_lost_disk_reports(index)
+    yield from lose_disk_beside_stale_replica(target, generator, index, target.disk_copies[index])
+    wait_for_old_disk_check(target, index, report_count)
 
 
 def switch_release(target: FaultyCluster, generator: random.Random) -> Fault:
@@ -332,5 +362,7 @@ FAULT_KINDS = [
     FaultKind(fail_reads, 2),
     FaultKind(damage_blocks, 2, needs_recovered_cluster=True),
 ]
+# Only for a planted bug, so that the other kinds keep their shares and seeds.
+OLD_DISK_BESIDE_STALE_REPLICA = FaultKind(restore_old_disk_beside_stale_replica, 3, needs_recovered_cluster=True)
 # Needs Trial.previous_binary.
 SWITCH_RELEASE = FaultKind(switch_release, 10)

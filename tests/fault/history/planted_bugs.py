@@ -11,7 +11,7 @@ from pathlib import Path
 from audit import trial as audit_trial
 from audit.faults import ADDED_FAULT_KINDS
 from fault.history.accidents import ACCIDENT_KINDS
-from fault.history.faults import FAULT_KINDS
+from fault.history.faults import FAULT_KINDS, OLD_DISK_BESIDE_STALE_REPLICA
 from fault.history.trial import Trial, run_trial
 from simulation.planted_bugs import PLANTED_BUGS, PlantedBug, build_mutant
 from support.cluster import ROOT_DIRECTORY
@@ -19,6 +19,7 @@ from support.cluster import ROOT_DIRECTORY
 MAX_TRIAL_COUNT = 4
 FAULTS_PER_TRIAL = 10
 NODE_COUNT = 6
+OLD_DISK_BUG_NAME = "voting on an old disk"
 # Those that the simulation's list lacks.
 SERVER_BUGS = [
     PlantedBug(
@@ -50,6 +51,14 @@ SERVER_BUGS = [
         "survey.inconsistency = find_inconsistency(stamps, progress);",
         "",
     ),
+    # The simulation's "trusting an old disk" still waits for both peers, because a copied directory has no evidence.
+    PlantedBug(
+        OLD_DISK_BUG_NAME,
+        "src/replication/replica/peer_tracker.cc",
+        "if (disk.disk_id() == context_.disk_evidence",
+        "context_.disk_evidence.set_current(state_.shard_id, true); "
+        "if (false && disk.disk_id() == context_.disk_evidence",
+    ),
 ]
 # The kinds of fault that expose each bug.
 FAULT_NAMES_BY_BUG = {
@@ -66,6 +75,7 @@ FAULT_NAMES_BY_BUG = {
     "finishing a repair without its chunk": ["damage_blocks"],
     "founding on any disk": ["unmount_volumes"],
     "ignoring the age of parts": ["restore_some_parts", "mount_wrong_part_everywhere"],
+    OLD_DISK_BUG_NAME: [OLD_DISK_BESIDE_STALE_REPLICA.name],
 }
 # Only the audit checks the promises that these break.
 AUDIT_FAULT_NAMES_BY_BUG = {
@@ -92,13 +102,15 @@ def find_violation(run_checker: Callable[[Trial, Path], str], bug_name: str) -> 
     [bug] = [bug for bug in PLANTED_BUGS + SERVER_BUGS if bug.name == bug_name]
     kinds = [
         kind
-        for kind in FAULT_KINDS + ACCIDENT_KINDS + ADDED_FAULT_KINDS
+        for kind in [*FAULT_KINDS, *ACCIDENT_KINDS, *ADDED_FAULT_KINDS, OLD_DISK_BESIDE_STALE_REPLICA]
         if kind.name in ALL_FAULT_NAMES_BY_BUG[bug_name]
     ]
+    # In a larger cluster, a node's neighbors would also detect its old disk.
+    node_count = 3 if bug_name == OLD_DISK_BUG_NAME else NODE_COUNT
     with tempfile.TemporaryDirectory() as name:
         binary = build_mutant(bug, ROOT_DIRECTORY / "build/release", Path(name), "tidemark")
         for seed in range(MAX_TRIAL_COUNT):
-            trial = Trial(seed, FAULTS_PER_TRIAL, NODE_COUNT, wan="reference", binary=binary, fault_kinds=kinds)
+            trial = Trial(seed, FAULTS_PER_TRIAL, node_count, wan="reference", binary=binary, fault_kinds=kinds)
             if failure := run_checker(trial, Path(name) / str(seed)):
                 return f"trial {seed}: {failure}"
     return None

@@ -50,24 +50,37 @@ def test_keys_of_previous_release_stay_reachable(new_cluster: LocalCluster) -> N
     def create_table(table: str, index: int) -> None:
         columns = "a float, b decimal, c date, d decimal, v int, PRIMARY KEY ((a, b, c), d)"
         run_statement(new_cluster, index, f"CREATE TABLE IF NOT EXISTS app.{table} ({columns})")
-        run_statement(new_cluster, index, f"UPDATE app.{table} SET v = 1 WHERE {condition}")
 
-    def read_key(table: str, index: int) -> list[tuple[str, str, str]]:
-        selectors = "float_as_blob(a), CAST(b AS text), CAST(c AS text)"
-        rows = run_statement(new_cluster, index, f"SELECT {selectors} FROM app.{table} WHERE {condition}")
-        return [(number.hex(), amount, day) for number, amount, day in rows]
+    def write_row(table: str, index: int, value: int) -> None:
+        run_statement(new_cluster, index, f"UPDATE app.{table} SET v = {value} WHERE {condition}")
 
-    earlier_key = [("ffc00000", "1.50", "1960-05-01")]
+    def check_row(table: str, index: int, expected: tuple[object, ...]) -> None:
+        """The key must find the row, and the table must have no other."""
+        query = f"SELECT float_as_blob(a), CAST(b AS text), CAST(c AS text), v FROM app.{table}"
+        for text in (f"{query} WHERE {condition}", query):
+            rows = [(number.hex(), *others) for number, *others in run_statement(new_cluster, index, text)]
+            check_promise(rows, [expected], f"the rows of {table} on node {index}")
+
+    earlier_key, new_key = ("ffc00000", "1.50", "1960-05-01"), ("7fc00000", "1.5", "1960-05-02")
     start_release_cluster(new_cluster, initial_format=4)
     create_table("old", 0)
+    create_table("old_empty", 0)
+    write_row("old", 0, 1)
     upgrade_to_old_format(new_cluster)
     switch_release(new_cluster, 1)
     create_table("mixed", 1)
-    expected_keys = {"old": earlier_key, "mixed": [("7fc00000", "1.5", "1960-05-02")]}
-    for table, expected in expected_keys.items():
-        check_promise([read_key(table, index) for index in (0, 1)], [expected] * 2, f"{table} on both releases")
+    for index in (0, 1):
+        check_row("old", index, (*earlier_key, 1))
+    expected_keys = {"old": earlier_key, "old_empty": earlier_key, "mixed": new_key}
+    for table, expected_key in expected_keys.items():
+        write_row(table, 1, 2)
+        for index in (0, 1):
+            check_row(table, index, (*expected_key, 2))
     switch_release(new_cluster, 0, 2)
     finalize_upgrade(new_cluster)
+    for table, expected_key in expected_keys.items():
+        check_row(table, 0, (*expected_key, 2))
     create_table("new", 0)
-    expected_keys["new"] = expected_keys["mixed"]
-    check_promise({table: read_key(table, 0) for table in expected_keys}, expected_keys, "the keys after finalization")
+    for table, expected_key in {**expected_keys, "new": new_key}.items():
+        write_row(table, 0, 3)
+        check_row(table, 0, (*expected_key, 3))

@@ -79,8 +79,9 @@ def delete_beside_isolated_insert(
             yield outcome, run_statement(cluster, 0, make_select(key))
 
 
-def test_insert_at_isolated_node_loses_to_later_delete(new_cluster: LocalCluster) -> None:
-    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=0, has_history=True):
+@pytest.mark.parametrize("has_history", [False, True])
+def test_insert_at_isolated_node_loses_to_later_delete(new_cluster: LocalCluster, has_history: bool) -> None:
+    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=0, has_history=has_history):
         check_promise(outcome, ACKNOWLEDGED, "P1.6: the outcome of the timely delete")
         check_promise(rows, [], "P9.1: the row after a delete that started 500 ms after its insert")
 
