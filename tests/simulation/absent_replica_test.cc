@@ -10,6 +10,7 @@
 #include "simulation/slow_faults.h"
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -465,6 +466,20 @@ class DamagedPeersTest : public AbsentReplicaTest {
     return record_count.value();
   }
 
+  // Drops a store with one row while node 3 is absent, and damages the whole shard on the other nodes.
+  void damage_peers_after_drop() {
+    MutationBuilder builder(kDroppedStore, "key");
+    builder.begin_row("");
+    builder.set_cell(0, "value");
+    write_raw_mutation(builder.finish_mutation());
+    ASSERT_EQ(count_records(3, kDroppedStore), 1);
+    delete_key_without_europe();
+    write_raw_mutation(make_fence_mutation(kDroppedStore));
+    pass_log_cap();
+    simulator_.run_for(40s);
+    for (const uint32_t node_id : {1, 2}) damage_whole_shard(node_id);
+  }
+
   void accept_loss_beside_evicted_copy() {
     get_node(3).start_node();
     simulator_.run_for(10s);
@@ -473,6 +488,8 @@ class DamagedPeersTest : public AbsentReplicaTest {
     check_repair(cluster_);
     check_digests(cluster_);
   }
+
+  static constexpr StoreName kDroppedStore{kStore.table_id + 1, kStore.generation, kStore.format};
 
   RepairServices repair_services_{cluster_};
 };
@@ -540,17 +557,7 @@ TEST_F(DamagedPeersTest, EvictedCopySuppliesNoSystemRecords) {
 
 // K1251.
 TEST_F(DamagedPeersTest, EvictedCopySuppliesNoRowsOfDroppedStore) {
-  constexpr StoreName kDroppedStore{kStore.table_id + 1, kStore.generation, kStore.format};
-  MutationBuilder builder(kDroppedStore, "key");
-  builder.begin_row("");
-  builder.set_cell(0, "value");
-  write_raw_mutation(builder.finish_mutation());
-  ASSERT_EQ(count_records(3, kDroppedStore), 1);
-  delete_key_without_europe();
-  write_raw_mutation(make_fence_mutation(kDroppedStore));
-  pass_log_cap();
-  simulator_.run_for(40s);
-  for (const uint32_t node_id : {1, 2}) damage_whole_shard(node_id);
+  ASSERT_NO_FATAL_FAILURE(damage_peers_after_drop());
   // Damage takes the fence at random, and can also uncover the peer's own dropped row.
   const auto has_fence_or_row = [&](uint32_t node_id) {
     return get_node(node_id).get_boot()->store->is_store_fenced(kShardId, kDroppedStore) ||
@@ -562,6 +569,20 @@ TEST_F(DamagedPeersTest, EvictedCopySuppliesNoRowsOfDroppedStore) {
   }
   ASSERT_NO_FATAL_FAILURE(accept_loss_beside_evicted_copy());
   EXPECT_EQ(count_records(1, kDroppedStore), 0);
+}
+
+TEST_F(DamagedPeersTest, AcceptedLossRemovesUncoveredRowsOfDroppedStore) {
+  ASSERT_NO_FATAL_FAILURE(damage_peers_after_drop());
+  const auto has_only_row = [&](uint32_t node_id) {
+    return !get_node(node_id).get_boot()->store->is_store_fenced(kShardId, kDroppedStore) &&
+           count_records(node_id, kDroppedStore) > 0;
+  };
+  for (const uint32_t node_id : {1, 2}) {
+    for (int attempt = 0; attempt < 100 && !has_only_row(node_id); ++attempt) damage_whole_shard(node_id);
+    ASSERT_TRUE(has_only_row(node_id));
+  }
+  ASSERT_NO_FATAL_FAILURE(accept_loss_beside_evicted_copy());
+  test::expect_open_bug("K1251", count_records(1, kDroppedStore) == 0);
 }
 
 // K1168. No repair runs, and node 1 is the nearer source.

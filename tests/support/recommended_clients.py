@@ -16,6 +16,7 @@ resume-write: resumes that write. Prints "ok".
 prepare-again: replaces the Java client's prepared statement. Prints "ok".
 prepare-and-discard: in Java, prepares the text and drops the result. Prints "ok".
 change-schema: in Java, a schema statement without a marker. Prints "ok".
+execute-text: the same without the manual's helper.
 collect-garbage: in Java, runs the garbage collector. Prints "ok".
 """
 

@@ -347,6 +347,21 @@ TEST_F(SecondaryIndexTest, KeyspaceWithTooManyIndexesLeavesRoomForAnother) {
   EXPECT_TRUE(is_built(*store_, kValueId));
 }
 
+TEST_F(SecondaryIndexTest, RestartKeepsOlderIndexOfKeyspaceWithTooManyIndexes) {
+  constexpr uint64_t kNewerTableCount = 40;
+  options_.indexes.max_index_count = kNewerTableCount / 2;
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  const std::array definitions{make_definition(kValueId)};
+  apply_mutation(make_definitions_mutation(kTestStore.table_id, 1, definitions, /*keyspace_id=*/1));
+  wait_until_built(kValueId);
+  for (uint64_t index = 1; index <= kNewerTableCount; ++index)
+    apply_mutation(make_definitions_mutation(kTestStore.table_id - index, 1, definitions, /*keyspace_id=*/1));
+  flush_stores();
+  ASSERT_TRUE(is_built(*store_, kValueId));
+  crash_and_replay();
+  test::expect_open_bug("K1544", is_built(*store_, kValueId));
+}
+
 // Counts a fetch by key as kFetchCost scanned records.
 class CostSource final : public RecordSource {
  public:

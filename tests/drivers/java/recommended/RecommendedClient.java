@@ -62,6 +62,10 @@ public final class RecommendedClient {
       Settings.executeSchemaChange(session, text);
       return "ok";
     }
+    if (command.equals("execute-text")) {
+      session.execute(text);
+      return "ok";
+    }
     if (command.equals("collect-garbage")) {
       System.gc();
       return "ok";
