@@ -35,7 +35,7 @@ was written from the promises and the manual alone: its checker before reading a
 | Whole-record overwrite | 16,047 violations of four rules, and `verify` |
 | Ignoring the read floor | 10 reads that went back |
 | Early tombstone purge | 4 final reads that were wrong, and `verify` |
-| Trusting an old disk | 1 read that went back. [Since masked](release-0.6-runs.md#planted-bugs-that-were-not-caught) and removed: only the simulation now shows that a trusted old disk is detected. |
+| Trusting an old disk | 1 read that went back. [Since masked](release-0.6-runs.md#planted-bugs-that-were-not-caught), and [replaced](fault-test-review.md#the-python-checks-against-release-06) by a mutant that also votes on that disk. |
 
 "Rebuilding from one peer" survived 40 random partitions and wipes. It needs three things at once: a peer that missed
 writes, the other peer unreachable, and the wipe of their second copy. So that sequence became a fault kind of its own, which caught it

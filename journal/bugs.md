@@ -68,7 +68,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K60](bugs/K60-idle-connection.md) | The drift allowance of an idle connection has no bound | fixed | `tests/regression/write_order/test_write_order.py::test_idle_time_hides_no_delay` |
 | [K61](bugs/K61-resent-list-write.md) | A second attempt restores or destroys a list element | fixed | `tests/regression/lists/test_list_order.py::test_delayed_attempt_keeps_later_edit` |
 | [K62](bugs/K62-pipelined-list-edit.md) | A pipelined list edit misses its predecessor | fixed | `tests/regression/lists/test_list_order.py::test_pipelined_edits_apply_as_sent` |
-| [K63](bugs/K63-attempt-without-its-timestamp.md) | An attempt without its original timestamp undoes a later delete | impossible | `tests/regression/write_order/test_write_order.py::test_attempt_without_its_original_timestamp_is_a_new_write` |
+| [K63](bugs/K63-attempt-without-its-timestamp.md) | An attempt without its original timestamp undoes a later delete | impossible | `tests/regression/write_order/test_write_order.py::test_attempt_without_its_original_timestamp_is_a_new_write`, `OpenOrderBugTest.RetryWithoutItsTimestampDoesNotUndoLaterWrite` |
 | [K64](bugs/K64-empty-page.md) | The Java and Node.js drivers silently return part of a result | fixed | `tests/regression/cql/test_empty_pages.py` |
 | [K65](bugs/K65-broken-framing.md) | Bytes of a blob can run as a statement | fixed | `tests/regression/cql/test_framing.py::test_blob_is_not_parsed_as_a_frame_after_a_role_change` |
 | [K66](bugs/K66-describe-quoting.md) | A replay of DESCRIBE runs a tenant's statements | fixed | `tests/regression/cql/test_describe_quoting.py`, `tests/unit/cql/stored_option_test.cc` |
@@ -401,7 +401,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K411](bugs/K411-fenced-conditional-write-overtaken.md) | A conditional write that is planned again is overtaken by the next one of its connection | fixed | `PendingWritesTest.SuccessorOfAFencedWriteIsReturnedInsteadOfSentAgain` in `tests/unit/serial/pending_writes_test.cc`; `simulate --scenario cql` |
 | [K412](bugs/K412-refuted-write-evaluated-again.md) | A refuted conditional write is evaluated again after the next one of its connection | fixed | `PendingWritesTest.RetiredWriteIsSentAgainOnlyWithoutASuccessor` and `PendingWritesTest.RetiredWriteReturnsTheRefutationOfItsVerdict` in `tests/unit/serial/pending_writes_test.cc` |
 | [K420](bugs/K420-superseded-write-after-clock-stop.md) | After a stop of its node's hardware clock, a late write is acknowledged and dropped | fixed | `LateWriteTest.StopOfHardwareClockMakesNoEarlierWriteASuccessor` in `tests/simulation/late_write_test.cc` |
-| [K421](bugs/K421-correct-client-refused-before-finalization.md) | A correct client gets `Invalid` after faults of the time servers | partly fixed | `RequestStartTest.TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient`, and `simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2067` |
+| [K421](bugs/K421-correct-client-refused-before-finalization.md) | A correct client gets `Invalid` after faults of the time servers | partly fixed | `RequestStartTest.TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient`, and `simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2067`, `OpenClockBugTest.NodeThatPollsOnlyRelaysDoesNotBlameCorrectClient` |
 | [K430](bugs/K430-future-generation-start.md) | After the cluster time is set back, a truncated table discards every write | fixed | `RemovalTimeTest.RemovalResetsAGenerationStartAfterTheClockWasSetBack` in `tests/unit/catalog/delayed_change_test.cc`, and `QueryEngineTest.RefusesWriteBeforeGenerationThatStartsInTheFuture` in `tests/unit/cql/query_engine_test.cc` |
 | [K431](bugs/K431-truncate-erases-unguarded-part.md) | A stalled TRUNCATE erases a batch part that is written after its search | fixed | `FencedPartTest.EntersTheGenerationOfATruncationThatHasYetToFence` in `tests/unit/batch/batch_writer_test.cc` |
 | [K432](bugs/K432-select-omits-listed-column.md) | `SELECT *` omits a column that `system_schema` has shown on the same node | fixed | `CacheTest.LoadUsesWhatAListingOfItsNodeHasShown` in `tests/unit/catalog/cache_test.cc` |
@@ -444,7 +444,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K631](bugs/K631-series-of-changes-fails-write.md) | A series of schema changes fails a concurrent write | fixed | `FinalizedSchemaRaceTest.SeriesOfAlterationsPausesForWrites`, `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write` |
 | [K640](bugs/K640-superseded-write-missed-by-condition.md) | A late write is acknowledged although a conditional write has missed it | fixed | `tests/regression/conditional_writes/test_superseded_write.py`, `WriteConflictTest.ConditionalWriteIsNoSuccessor` |
 | [K760](bugs/K760-superseded-write-skips-lease.md) | A superseded write is acknowledged while the home replica still serves the old value | fixed | `LateWriteTest.SupersededWriteOutlastsLeaseOfHomeReplica` |
-| [K660](bugs/K660-falling-constant-widens-removal.md) | A falling constant doubles the tolerance of `TRUNCATE` | partly fixed | `tests/unit/cql/statement_order_test.cc` |
+| [K660](bugs/K660-falling-constant-widens-removal.md) | A falling constant doubles the tolerance of `TRUNCATE` | partly fixed | `tests/unit/cql/statement_order_test.cc`, `OpenOrderBugTest.TruncationKeepsWriteThatStartsAfterIt` |
 | [K632](bugs/K632-recover-misses-started-node.md) | `recover` counts a node that has just started as absent | fixed | `tests/regression/recovery/test_admin_endpoint_during_start.py` |
 | [K761](bugs/K761-superseded-write-skips-read-floor.md) | A node acknowledges a superseded write, and then returns the older value | fixed | `LateWriteTest.SupersededWriteRaisesReadFloorAboveItsSuccessor` |
 | [K700](bugs/K700-stalled-attempt-hides-acknowledged-write.md) | A stalled attempt hides its acknowledged call from a late write | fixed | `LateWriteTest.StalledAttemptOfAnAcknowledgedCallIsNoSuccessor` in `tests/simulation/late_write_test.cc` |
@@ -472,7 +472,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K805](bugs/K805-all-nodes-dial-time-servers.md) | All nodes of a large cluster dial the time servers when one fails | fixed | `ClockTest.ChangeOfTimeServersMakesFewNodesPollThem` |
 | [K788](bugs/K788-many-indexes.md) | Thousands of indexes exceed the memory limit, and are built slowly | fixed | `SecondaryIndexTest.IndexBeyondTheLimitIsScanned` |
 | [K806](bugs/K806-survivors-of-power-loss-saturate.md) | The surviving replicas of nodes that lose power saturate | fixed | `LargeRegionTest.SlowSurvivorGetsFewRepeatedRequests` |
-| [K807](bugs/K807-writes-fail-during-roll.md) | A few writes fail during a roll under load | open | None; `bench/saltmere` |
+| [K807](bugs/K807-writes-fail-during-roll.md) | A few writes fail during a roll under load | open | `bench/saltmere`, `tests/regression/upgrade/test_faults_of_previous_release.py::test_overtaken_write_of_stopping_node_succeeds_at_its_retry` |
 | [K850](bugs/K850-delayed-read-makes-writes-late.md) | A busy event loop makes timely writes late | fixed | `ReceiveClockTest.EarlierBytesOfADelayedReadKeepTheirArrivalTime` |
 | [K851](bugs/K851-retries-sustain-overload.md) | Speculative attempts sustain an overload at 60% of the capacity | fixed | `RetryGateTest.OnlyABudgetOfRetriesPassesWhileTheUsualWriteTakesAsLong` |
 | [K852](bugs/K852-many-tenants-are-not-shed.md) | An overload from many tenants is not shed before the age limit | fixed | `ManyTenantsTest.EachWaitingTenantIsServedInEveryRound` |
@@ -486,7 +486,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K932](bugs/K932-archiver-waits-for-idle-shards.md) | The archiver waits 40 s for idle shards (F35, F36) | fixed | `tests/integration/test_tenant_move.py` |
 | [K951](bugs/K951-restore-takes-wall-time-for-cluster-time.md) | A restore takes a wall clock time for a cluster time | fixed | `ArchiverTest.TimesOfForgottenEpochsAreRefused` |
 | [K952](bugs/K952-delayed-serial-read-is-invalid.md) | A delayed `SERIAL` read gets `Invalid` | fixed | `tests/regression/write_order/test_delayed_serial_read.py` |
-| [K953](bugs/K953-schema-statements-exceed-java-timeout.md) | Three schema statements exceed the Java driver's default timeout | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_java_schema_change_outlasts_the_default_timeout` |
+| [K953](bugs/K953-schema-statements-exceed-java-timeout.md) | Three schema statements exceed the Java driver's default timeout | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_java_schema_change_outlasts_the_default_timeout`, `tests/integration/test_driver_tools.py::test_plain_java_schema_change_meets_the_default_timeout` |
 | [K980](bugs/K980-feed-enabling-lost-in-recovery.md) | A window lacks changes after a recovery has lost the enabling of its feed | reverted with its feature | None |
 | [K870](bugs/K870-pipelined-conditions-reordered-by-recreation.md) | Pipelined conditional writes change their order if the table is created again | fixed | `RowAccessTest.RowIsTheSameAfterItsTableIsCreatedAgain` |
 | [K977](bugs/K977-stale-quota-verdict.md) | A node that missed the end of a storage quota calls writes invalid | reverted with its feature | None |
@@ -515,8 +515,8 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [F15](bugs/F15-type-drop-undoes-addition.md) | An interrupted `DROP TYPE` undoes a later `ALTER TYPE ADD` | fixed | `SchemaRaceTest.InterruptedTypeDropDoesNotUndoALaterAddition`, `SchemaRaceTest.InterruptedDropOfAUsedTypeDoesNotPreventAnAddition` in `tests/unit/cql/schema_race_test.cc` |
 | [F16](bugs/F16-drop-misses-table-without-votes.md) | After a rebuild beside damaged Paxos state, `DROP KEYSPACE` leaves a table | fixed | `tests/unit/catalog/lost_votes_test.cc`; the simulation `lost_votes` |
 | [F17](bugs/F17-drop-misses-table-after-recovery.md) | After `recover`, `DROP KEYSPACE` leaves a table | fixed | `tests/unit/catalog/lost_votes_test.cc` |
-| [F18](bugs/F18-python-speculation-corrupts-pages.md) | With the recommended Python settings, a paged SELECT omits and repeats pages | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
-| [F19](bugs/F19-node-speculation-repeats-rows.md) | With the recommended Node.js settings, eachRow and stream repeat rows | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once` |
+| [F18](bugs/F18-python-speculation-corrupts-pages.md) | With the recommended Python settings, a paged SELECT omits and repeats pages | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once`, `tests/integration/test_speculative_paging.py` |
+| [F19](bugs/F19-node-speculation-repeats-rows.md) | With the recommended Node.js settings, eachRow and stream repeat rows | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once`, `tests/integration/test_speculative_paging.py` |
 | [F20](bugs/F20-gocql-retries-every-statement.md) | The recommended gocql settings execute statements twice that are not idempotent | fixed | `tests/integration/test_recommended_settings.py::test_killed_node_repeats_only_idempotent_statements` |
 | [F21](bugs/F21-gocql-fails-over-to-other-regions.md) | With the recommended gocql settings, a client misses its own writes while its region has no node | fixed | `tests/integration/test_recommended_settings.py::test_no_other_region_serves_a_client` |
 | [F22](bugs/F22-own-grant-undoes-revocation.md) | A role's own `GRANT` undoes an acknowledged `REVOKE` | fixed | `SchemaRaceTest.OwnGrantDoesNotUndoARevocation`, `SchemaRaceTest.MutualGrantsDoNotUndoBothRevocations`, `SchemaRaceTest.DemotedSuperuserDoesNotKeepAGrantToItself` in `tests/unit/cql/schema_race_test.cc` |
@@ -605,7 +605,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1239](bugs/K1239-drop-burst-cancelled-beside-paused-node.md) | Beside a paused node, a burst of drops is partly cancelled | fixed | `DrainTest.BurstOfDropsSucceedsBesideASilentReplica` |
 | [K1240](bugs/K1240-repeated-creation-postpones-type-change.md) | A repeated `CREATE KEYSPACE IF NOT EXISTS` postpones an interrupted change of a type | fixed | `SchemaRaceTest.RepeatedCreationDoesNotPostponeAnInterruptedTypeChange` |
 | [K1250](bugs/K1250-accepted-loss-restores-system-records.md) | `repair --accept-loss` restores system records of an evicted copy | fixed | `EvictedCopySuppliesNoSystemRecords` in `tests/simulation/absent_replica_test.cc` |
-| [K1251](bugs/K1251-accepted-loss-restores-dropped-store.md) | `repair --accept-loss` restores rows of a dropped table | partly fixed | `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc` |
+| [K1251](bugs/K1251-accepted-loss-restores-dropped-store.md) | `repair --accept-loss` restores rows of a dropped table | partly fixed | `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc`, `DamagedPeersTest.AcceptedLossRemovesUncoveredRowsOfDroppedStore` |
 | [K1252](bugs/K1252-evicted-source-outranks-eviction-on-old-peers.md) | An upgraded evicted replica votes again beside two peers of release 0.6 | fixed | `EvictedSourceNeverAnnouncesHolderThatOutranksEviction` in `tests/simulation/absent_replica_test.cc` |
 | [K1253](bugs/K1253-integrity-checks-wait-for-next-status.md) | The rebuild of an old disk waits many status intervals for integrity checks | fixed | `OutdatedCopiesOfManyShardsAreDeletedWithoutDelay` in `tests/simulation/absent_replica_test.cc` |
 | [K1270](bugs/K1270-retry-of-refused-write-is-lost.md) | The retry of a write that was refused for its connection's order is acknowledged and lost | fixed | `tests/regression/write_order/test_connection_order.py::test_retry_of_refused_write_is_not_lost`, and `test_retry_of_delete_does_not_undo_tied_insert` |
@@ -626,7 +626,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1305](bugs/K1305-pipelined-index-updates-near-expiry.md) | Of pipelined updates by index near an expiry, only the last succeeds | fixed | `DelayedStatementTest.PipelinedUpdatesByIndexNearExpirySucceed` |
 | [K1320](bugs/K1320-drop-during-round-hides-expired-history.md) | A `DROP KEYSPACE` during a round hides expired history | fixed | `ArchiverTest.DropDuringARoundDoesNotHideExpiredHistory` |
 | [K1321](bugs/K1321-oldest-wall-offset-covers-earlier-times.md) | `restore --at` applies the oldest remembered wall offset to all earlier times | partly fixed | `ArchiverTest.TimeBeforeTheOldestRememberedEpochIsAmbiguous`; `ArchiverTest.TimeBetweenForgottenStepsIsExactOrRefused` has the expected failure |
-| [K1322](bugs/K1322-import-cannot-repair-cells-of-previous-release.md) | `import copy` cannot finish a backfill table that release 0.6 began | partly fixed | `tests/upgrade/test_import_releases.py` |
+| [K1322](bugs/K1322-import-cannot-repair-cells-of-previous-release.md) | `import copy` cannot finish a backfill table that release 0.6 began | partly fixed | `tests/upgrade/test_import_releases.py`, `tests/upgrade/test_import_releases.py::test_copy_imports_row_that_the_previous_release_has_deleted` |
 | [K1323](bugs/K1323-first-archive-reports-gap-of-earlier-drop.md) | The first `archive --once` fails for a keyspace that was dropped before it | fixed | `ExpiredDropTest` |
 | [K1324](bugs/K1324-restore-shifts-ttls-by-wall-offset.md) | A restore shortens TTLs by the difference of two clusters' wall offsets | partly fixed | `tests/regression/backup/test_restore_across_wall_offsets.py` |
 | [K1325](bugs/K1325-accepted-loss-before-first-round.md) | `repair --accept-loss` before a keyspace's first round leaves no gap | partly fixed | `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `ArchiverTest.AcceptedLossBeforeTheCreationIsNoGap`; `RecoveryGapTest` has the expected failure |
@@ -658,7 +658,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1463](bugs/K1463-unstamped-write-undoes-logged-batch.md) | A write without a timestamp undoes a later logged batch | fixed | `UncertainArrivalTest.WriteDoesNotUndoLaterLoggedBatch` |
 | [K1464](bugs/K1464-claims-refuse-equal-collections.md) | Claims refuse equal collections, and both a write and a list edit | fixed | `UncertainArrivalTest.EqualAssignmentsOfCollectionSucceed`, `UncertainArrivalTest.WriteOrListEditSucceeds`, `DelayedStatementTest.LateAssignmentSucceedsOnlyBelowEqualCollection` |
 | [K1465](bugs/K1465-claim-without-effect-refuses-writes.md) | The claim of a write without effect refuses other writes | open | `UncertainArrivalTest.WriteSucceedsAfterRefutedConditionalWrite` |
-| [K1466](bugs/K1466-old-acceptor-grants-conflicting-claims.md) | K1306 and K1307 remain while a replica runs release 0.6 | partly fixed | `tests/upgrade/test_claim_releases.py` |
+| [K1466](bugs/K1466-old-acceptor-grants-conflicting-claims.md) | K1306 and K1307 remain while a replica runs release 0.6 | partly fixed | `tests/upgrade/test_claim_releases.py`, `tests/regression/upgrade/test_faults_of_previous_release.py::test_paused_append_does_not_undo_later_removal_at_old_node` |
 | [K1467](bugs/K1467-unstamped-list-write-follows-later-one.md) | A list write without a timestamp takes effect after a later one | fixed | `UncertainArrivalTest.RemovalPrecedesLaterUpdateByIndex`, `UncertainArrivalTest.ConditionalAppendPrecedesLaterAppend` |
 | [K1474](bugs/K1474-node-stamps-before-connecting.md) | The first call of a Node.js client gets `WriteTimeout` beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py` |
 | [K1475](bugs/K1475-pipelined-conditional-write-beats-later-call.md) | A pipelined conditional write with a new text can take effect after a later call | partly fixed | `DelayedStatementTest.OvertakenConditionalWriteDoesNotUndoLaterCall`, `DelayedStatementTest.ConditionalWriteAfterPreparationDoesNotUndoCallOnAnotherNode`; `DelayedConditionalWriteDoesNotUndoCallOnAnotherNode` is an expected failure |
@@ -704,14 +704,14 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1541](bugs/K1541-slow-replica-refuses-retries.md) | Beside a slow replica, retries get `Overloaded` although the cluster has spare capacity | fixed | `RetryGateTest.AllRetriesPassWhileOnlyTheReplicationIsSlow` |
 | [K1542](bugs/K1542-parallel-reads-exceed-memory-limit.md) | Queries of all shards take nodes past their memory limit, and fail other tenants | fixed | `AdmissionControlTest.EachParallelReadOfAQueryCounts` |
 | [K1543](bugs/K1543-page-visits-unbounded-bytes.md) | A read of small cells from large rows has no bound | fixed | `ReadCostTest.PageOfSmallCellsFromLargeRowsEnds` |
-| [K1544](bugs/K1544-one-tenant-uses-all-indexes.md) | One tenant can use up a node's limit on indexes | partly fixed | `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother` |
+| [K1544](bugs/K1544-one-tenant-uses-all-indexes.md) | One tenant can use up a node's limit on indexes | partly fixed | `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother`, `SecondaryIndexTest.RestartKeepsOlderIndexOfKeyspaceWithTooManyIndexes` |
 | [F37](bugs/F37-full-disk-stops-archive.md) | One node's full disk stops the archive of all keyspaces | fixed | `TwoReplicaClosureTest.FullDiskDoesNotStopClosedTimestamps` |
 | [K1520](bugs/K1520-incomplete-batch-beside-left-out-node.md) | An incomplete logged batch stalls the archive beside a node that `recover` left out | open | `IncompleteBatchTest.HoldsProvisionalTimestamp` |
 | [K1545](bugs/K1545-hot-counter-row-fails-other-tenants.md) | Increments of a wide, hot counter row fail other tenants' writes | fixed | `StoreBacklogTest.OriginsRefuseOnlyTheTableThatWritesMuch`, `AmplifiedWriteTest.EachIncrementOfAWriteCounts` |
 | [K1546](bugs/K1546-searches-share-one-queue.md) | One table's conflict searches delay other tenants' conditional writes | fixed | `ReadCostTest.ExportOfAnotherTablePassesABacklog` |
 | [K1547](bugs/K1547-unprepared-queries-are-paced.md) | A tenant's unprepared queries use up its write pacing | fixed | `AdmissionControlTest.ResultsOfUnpreparedQueriesAreNotPacedAsWrites` |
 | [F69](bugs/F69-restart-breaks-statement-of-recreated-table.md) | A restart breaks the prepared statements of a table that was once re-created | fixed | `PreparedIdTest.SurvivesTheRecreationOfItsTableButNotOfItsType` |
-| [F70](bugs/F70-copy-to-omits-ranges-of-stopped-node.md) | A restart makes `COPY TO` omit rows | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_export_is_complete_after_a_restart` |
+| [F70](bugs/F70-copy-to-omits-ranges-of-stopped-node.md) | A restart makes `COPY TO` omit rows | fixed in the recommended settings | `tests/integration/test_driver_tools.py::test_export_is_complete_after_a_restart`, `tests/integration/test_driver_tools.py::test_plain_export_is_complete_beside_stopped_node` |
 | [K1560](bugs/K1560-definition-copies-outlive-drops.md) | Definition copies and keyspace floors stay in all shards after a drop | fixed | `FenceCollectorTest` in `tests/unit/catalog/fence_collector_test.cc` |
 | [K1640](bugs/K1640-ballot-hides-later-write.md) | A conditional write undoes a later plain write that another conditional write has overwritten | fixed | `DelayedStatementTest.ConditionalWriteDoesNotUndoLaterWriteThatBallotHides`, `WriteConflictTest.ReportsPlainWritesThatConditionalWriteOverwrites`, `simulate --scenario cql --with conditions,equal_deletions` |
 | [K1641](bugs/K1641-reversed-retries-undo-tied-write.md) | Retries in reverse order undo an acknowledged write with their timestamp | fixed | `DelayedStatementTest.ReversedRetriesDoNotUndoWriteWithTheirTimestamp` |
@@ -733,8 +733,12 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1683](bugs/K1683-truncation-fence-counts-as-drop.md) | A table that is lost just after a truncation loses its definition copies | fixed | `FenceCollectorTest.KeepsTheCopiesOfATableThatIsLostAfterATruncation` |
 | [K1670](bugs/K1670-claimed-writes-exceed-target-latency.md) | One short pause fails a third of a bulk load without timestamps on the WAN | fixed | `LateWriteLimitTest.GrowsAtTheWanLatencyOfClaimedWrites` |
 | [K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md) | Part of a backlog without timestamps fails beside a slow replica or on one counter | open | `UncertainArrivalTest.SlowThirdReplicaDoesNotDelayWrite` |
-| [K1780](bugs/K1780-link-faster-than-floor.md) | A lagging client's write can lose on a link that is faster than the link floor | open | None |
-| [K1781](bugs/K1781-new-call-joins-equal-write.md) | A new call with an earlier write's timestamp and changes can lose to a write of the meantime | open | None |
-| [K1782](bugs/K1782-cluster-time-resumes-behind.md) | TTLs end late after a power loss of all nodes beside a wall clock that is behind | open | None |
+| [K1780](bugs/K1780-link-faster-than-floor.md) | A lagging client's write can lose on a link that is faster than the link floor | open | `OpenClockBugTest.LaggingWriteBeatsAcknowledgedOneOnAsymmetricLinks` |
+| [K1781](bugs/K1781-new-call-joins-equal-write.md) | A new call with an earlier write's timestamp and changes can lose to a write of the meantime | open | `OpenOrderBugTest.CallThatRepeatsEarlierTimestampBeatsAcknowledgedWrite` |
+| [K1782](bugs/K1782-cluster-time-resumes-behind.md) | TTLs end late after a power loss of all nodes beside a wall clock that is behind | open | `OpenClockBugTest.ClusterTimeCountsOutageBesideOneLaggingWallClock` |
 | [K1783](bugs/K1783-hot-tenant-raises-other-latency.md) | A tenant that overloads a shard raises other tenants' latency | open | None |
 | [K1790](bugs/K1790-fresh-build-lacks-generated-header.md) | A fresh build can fail for a missing generated header | fixed | `ninja -t missingdeps` in `make lint` |
+| [K1722](bugs/K1722-shared-clock-stop-misorders-writes.md) | After a stop of hardware clocks, a later write can lose to an earlier one | open | `OpenClockBugTest.WriteAfterSharedStopOfHardwareClocksBeatsAcknowledgedOne` |
+| [K1723](bugs/K1723-long-step-makes-delayed-request-new.md) | After a step of the wall clocks by over a minute, a request that is delayed by as much looks new | open | `OpenClockBugTest.RequestThatIsDelayedByALongStepIsRefused` |
+| [K1724](bugs/K1724-previous-release-keeps-its-faults.md) | During an upgrade, nodes of release 0.6 keep their faults | open | `tests/regression/upgrade/test_faults_of_previous_release.py::test_repeated_update_by_index_at_old_node_spares_next_element` |
+| [K1727](bugs/K1727-slow-disk-raises-p99-of-other-region.md) | Beside a slow disk in east, west's write p99 is a third above its minimum | open | None; see its file |

@@ -408,3 +408,23 @@ The same model read the last two changes of `test_uncertain_arrival.py` before `
 At `fe2f3d2a`, random seeds caught "ordering a resend after its predecessor" (`driver`) and "undoing a later removal from a list (F8)" (`cql`). At `909f5bad`, 5,000 seeds caught neither.
 Scripted tests catch both, and `planted_bugs.py` now runs those. **That is weaker**: it no longer shows that the random scenarios reach these two cases, and the first is now caught by its effect on the retry throttle, not on the order.
 The cause is not traced. Candidates are the wider excuse of [K1502](bugs/K1502-driver-scenario-has-old-timely-age.md), the new rule that the seed must pass without the planted bug, and fixes that cover the same cases a second time.
+
+### The Python checks against release 0.6
+
+Reviewers (models) compared the Python tests with those of `88dd83d`. Another model made the changes below, which have had no second reader. None of the restored checks failed on the product.
+
+| Check | Outcome |
+| --- | --- |
+| Audit: a 0 in any column counted as its first write | **Restored.** Only a counter's cells have that value. `test_checks.py` plants a zeroed cell. |
+| Audit: `Invalid` for a delayed `SERIAL` read | **Restored.** The exemption had outlived the fix of K952. A coordinator of release 0.6 can still be reported for it. |
+| Audit: fewer trials without a WAN, and none without a history | **Restored**, at twice the time. Of 40 trials instead of 20, the even seeds have no history and the WANs of release 0.6. The odd ones are as before. |
+| Black-box test: the shares of the profiles | **Restored** as counts: 1,200 faults give each of the 12 profiles four trials, as 1,000 gave each of 10. |
+| Black-box test: the planted old disk | **Replaced.** The old mutant is harmless, because a copied directory lacks evidence. One that also takes the evidence for granted was not caught in four trials of the old faults. A new fault restores the disk beside a stale replica: the first trial then reported 2,458 wrong reads, and the same seed passed without the mutant. That fault is not among the random ones. |
+| `test_dropped_store_entries.py` | **Restored.** One node restarts after the truncations, and all after the entries' end. The table must be empty on every node both times, and the entries must stay freed. It takes 284 s. |
+| `test_delete_of_lagging_client.py` | **Restored.** The timely delete runs with and without a history. |
+| `test_literal_conversions.py` | **Restored.** This release writes two tables of format 4, one of them empty, before and after the finalization. A second row would fail the test. |
+| The batch recovery tests | **Restored.** All links stay cut until every node runs this release, and the peers' logs must have no intent then. A first attempt kept the two peers connected, and their seals voided the intents. Without the window, the backoff and the backlog factor of K241, the test of draining links failed in its one run; that of small batches still passed. |
+| K41's crash cases | **Restored** on real processes, with the same set-up. They close the second shard only after the crash, because closing it earlier now seals the stream, so only `LateIntentTest` has K41's trigger. The case with a seal now requires that no batch is visible. |
+| `test_tombstone_purge.py` | **Restored** as `test_purge_after_catch_up.py`: below the log cap, the peers purge nothing during the absence, and the returning node must purge. |
+
+Three weak checks remain as they were. The cluster test of the burst on one row and the rolls' limit of 1% permit what a stalled machine causes, and a recovery's merge or export depends on the times of flushes. A stricter form of each would fail by chance.

@@ -2,7 +2,7 @@
 
 - **State:** fixed in the recommended settings; applications must adopt them
 - **Found by:** a tester (a model)
-- **Test:** `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once`
+- **Test:** `tests/integration/test_recommended_settings.py::test_slow_pages_return_each_row_once`; the expected failure is `tests/integration/test_speculative_paging.py`
 
 ## Symptom
 

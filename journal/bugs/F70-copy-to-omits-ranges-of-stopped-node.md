@@ -2,7 +2,7 @@
 
 - **State:** fixed in the recommended settings
 - **Found by:** a tester (a model)
-- **Test:** `tests/integration/test_driver_tools.py::test_export_is_complete_after_a_restart`
+- **Test:** `tests/integration/test_driver_tools.py::test_export_is_complete_after_a_restart`; the expected failure is `tests/integration/test_driver_tools.py::test_plain_export_is_complete_beside_stopped_node`
 
 ## Symptom
 

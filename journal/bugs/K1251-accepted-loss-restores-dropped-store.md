@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc`
+- **Test:** `EvictedCopySuppliesNoRowsOfDroppedStore` in `tests/simulation/absent_replica_test.cc`; the expected failure is `DamagedPeersTest.AcceptedLossRemovesUncoveredRowsOfDroppedStore`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `tests/upgrade/test_import_releases.py`
+- **Test:** `tests/upgrade/test_import_releases.py`; the expected failure is `tests/upgrade/test_import_releases.py::test_copy_imports_row_that_the_previous_release_has_deleted`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed; the rest ends with the upgrade
 - **Found by:** a tester (a model) of the fix of K1306 and K1307
-- **Test:** `tests/upgrade/test_claim_releases.py`
+- **Test:** `tests/upgrade/test_claim_releases.py`; the expected failure is `tests/regression/upgrade/test_faults_of_previous_release.py::test_paused_append_does_not_undo_later_removal_at_old_node`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed; beyond its share, a keyspace's own queries scan
 - **Found by:** a review of the known issues (a model)
-- **Test:** `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother`
+- **Test:** `SecondaryIndexTest.KeyspaceWithTooManyIndexesLeavesRoomForAnother`; the expected failure is `SecondaryIndexTest.RestartKeepsOlderIndexOfKeyspaceWithTooManyIndexes`
 
 ## Symptom
 

@@ -2,12 +2,11 @@
 
 - **State:** open
 - **Found by:** a review of the promises (a model)
-- **Test:** none
+- **Test:** the expected failure is `OpenClockBugTest.LaggingWriteBeatsAcknowledgedOneOnAsymmetricLinks`
 
 ## Symptom
 
 If one direction of a link between regions takes less than a third of the shortest round trip, a write of a client whose clock is over 30 ms behind can lose to one that was acknowledged just before (P6).
-This follows from the design; no run is recorded here.
 
 ## Cause
 

@@ -2,12 +2,11 @@
 
 - **State:** open
 - **Found by:** a review of the promises (a model)
-- **Test:** none
+- **Test:** the expected failure is `OpenOrderBugTest.CallThatRepeatsEarlierTimestampBeatsAcknowledgedWrite`
 
 ## Symptom
 
 A client whose clock has stepped back repeats the timestamp and the changes of an earlier write. The call succeeds, and loses to a write that was acknowledged between the two (P6).
-This follows from the design; no run is recorded here.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** the `cql` simulation, seed 10017614 of `b2387cfb`
-- **Test:** none
+- **Test:** the expected failure is `OpenClockBugTest.ClusterTimeCountsOutageBesideOneLaggingWallClock`
 
 ## Symptom
 

@@ -15,3 +15,5 @@ Telling an overload from a loader takes 2.5 s, a coordinator without a backlog i
 ## What remains
 
 [The amplifiers of overload](../overload-amplifiers.md#what-stands-in-the-way) has the measurements and the designs that were not built. A rate quota prevents the overload.
+
+There is no deterministic test: the percentile depends on real CPU time and socket buffers, which the simulation does not model.

@@ -27,3 +27,5 @@ A closed loop is [no longer shed](../admission.md) below the age limit, and its 
 ## Deterministic test
 
 The unit test covers the refusals. The cluster test, last in `db53019`, depended on random loss. The timeouts under real loss have no test.
+They depend on the kernel's congestion control and on which packets are lost; neither the WAN emulator nor the simulation models a congestion window.
+With real loss, 1 of 8 runs failed, which a strict expected failure cannot use.

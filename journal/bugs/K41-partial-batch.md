@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model tester of the known issues
-- **Test:** `LateIntentTest` in `tests/simulation/absent_replica_test.cc`
+- **Test:** `LateIntentTest` in `tests/simulation/absent_replica_test.cc`, and `tests/regression/batches/test_late_batch_intents.py`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** the simulation
-- **Test:** `RequestStartTest.TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient`, and `simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2067`
+- **Test:** `RequestStartTest.TimestampOfTheTimeServersWallClockIsNotBlamedOnTheClient`, and `simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2067`; the expected failure is `OpenClockBugTest.NodeThatPollsOnlyRelaysDoesNotBlameCorrectClient`
 
 ## Symptom
 

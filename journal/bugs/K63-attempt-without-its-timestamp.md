@@ -2,7 +2,7 @@
 
 - **State:** impossible
 - **Found by:** a model tester of write order
-- **Test:** `tests/regression/write_order/test_write_order.py::test_attempt_without_its_original_timestamp_is_a_new_write`
+- **Test:** `tests/regression/write_order/test_write_order.py::test_attempt_without_its_original_timestamp_is_a_new_write`; the expected failure is `OpenOrderBugTest.RetryWithoutItsTimestampDoesNotUndoLaterWrite`
 
 ## Symptom
 

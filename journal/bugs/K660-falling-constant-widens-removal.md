@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** the CQL simulation, seed 7705203 of `742ef93`
-- **Test:** `tests/unit/cql/statement_order_test.cc`
+- **Test:** `tests/unit/cql/statement_order_test.cc`; the expected failure is `OpenOrderBugTest.TruncationKeepsWriteThatStartsAfterIt`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** the scenario on 30 and 300 machines
-- **Test:** none; `bench/saltmere` shows it
+- **Test:** `bench/saltmere` shows it; the expected failure is `tests/regression/upgrade/test_faults_of_previous_release.py::test_overtaken_write_of_stopping_node_succeeds_at_its_retry`
 
 ## Symptom
 
@@ -20,3 +20,5 @@ had 2.5 to 3.0 of their four cores stolen, and other nodes of 0.5 sent up to 22,
 little delay makes a driver speculate after 200 ms. Release 0.6 cannot change what 0.5 does. Whether the rest has a fix is not established.
 
 In [the upgrade from 0.6](../where-time-goes.md#third-table), 19 of 31 million failed. Each second's example was a write that was refused as late.
+
+The expected failure scripts one such write: a draining node refuses it, another client writes the cell, and the retry is refused as late. It says nothing about the rate, or about the earlier runs' other causes.

@@ -16,3 +16,8 @@ then added to their work, and they lost their clocks. How many of the failures t
 in europe, while the nodes refused 200 retries per second as premature; the run before had no such refusals and no failure there.
 
 The heal also reconnects about 68,000 links at once ([K831](K831-heal-connects-all-pairs.md)). See [the table](../where-time-goes.md#second-table).
+
+## Why it has no deterministic test
+
+With one region cut off, every write needs both other replicas (P1), so a scripted stall of one fails writes by design. The bug is the share that hedges, retries and resends add
+to a starved machine's work. That was seen in one of three runs on 300 machines, and the simulation charges no CPU time for work. [K35](K35-slow-convergence.md) has an expected failure for the lag after a heal.

@@ -2,7 +2,7 @@
 
 - **State:** fixed in the recommended settings
 - **Found by:** a migration through the Java driver at its defaults
-- **Test:** `tests/integration/test_driver_tools.py::test_java_schema_change_outlasts_the_default_timeout`
+- **Test:** `tests/integration/test_driver_tools.py::test_java_schema_change_outlasts_the_default_timeout`; the expected failure is `tests/integration/test_driver_tools.py::test_plain_java_schema_change_meets_the_default_timeout`
 
 ## Symptom
 
