@@ -20,4 +20,4 @@ Two options were rejected without a trial. Resuming in start order still lets a 
 
 ## Cost
 
-A delayed response pauses only its own client ([K1681](K1681-concurrent-option-changes-never-pause.md)).
+A delayed response paused only its own client ([K1681](K1681-concurrent-option-changes-never-pause.md)).

@@ -17,7 +17,7 @@ next one fences it again. This was not traced.
 ## Fix
 
 The limit is 32 repetitions, so a write outlasts a series until it is 7 s old. And at every twelfth revision, an alteration waits until the previous one is 1 s old, which
-lets the late writes finish. Since [K1680](K1680-paused-alterations-are-reordered.md), only a column addition waits before its decision; [K1681](K1681-concurrent-option-changes-never-pause.md) remains.
+lets the late writes finish. Since [K1680](K1680-paused-alterations-are-reordered.md), only a column addition waits before its decision; [K1681](K1681-concurrent-option-changes-never-pause.md) has the other alterations.
 
 | 15 s of `ALTER TABLE ADD` from east, eight writers in europe | Failed writes | Slowest write | Alterations |
 | --- | --- | --- | --- |

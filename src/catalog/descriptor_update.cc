@@ -13,17 +13,28 @@ constexpr uint64_t kRevisionsPerPause = 12;
 constexpr Duration kAlterationPause = std::chrono::seconds(1);
 
 // Returns how long to delay `edit` of `current` if it is deferrable, or else its response. Zero means no pause.
-Duration get_alteration_delay(const Environment& environment, const RegisterKey& key, const RegisterRecord& current,
-                              const Edit& edit) {
-  if (!has_kind(key.name, DescriptorKind::kTable) || !edit.is_changed || edit.enforcement.object_id == 0 ||
-      current.revision() % kRevisionsPerPause != 0)
-    return {};
-  const ClockMicros change_micros =
-      parse_descriptor<TableDescriptor>(current).value_or(TableDescriptor()).change_micros();
+// Stores the end of a pause in `change`, so that the alterations of other clients, which get later revisions, join it.
+// Those that are queued for a decision take about as long as this one has waited for it, which is `queue_time`.
+Duration plan_alteration_delay(const Environment& environment, const RegisterKey& key, const RegisterRecord& current,
+                               const Edit& edit, Duration queue_time, RegisterChange& change) {
+  if (!has_kind(key.name, DescriptorKind::kTable) || !edit.is_changed || edit.enforcement.object_id == 0) return {};
   const std::optional<ClockMicros> now_micros = environment.read_clock();
   if (!now_micros) return {};
-  const Duration age = std::chrono::microseconds(*now_micros - std::min(*now_micros, change_micros));
-  return std::max(kAlterationPause - age, Duration::zero());
+  TableDescriptor table = parse_descriptor<TableDescriptor>(current).value_or(TableDescriptor());
+  const auto get_time_until = [&](ClockMicros micros) -> Duration {
+    return std::chrono::microseconds(micros - std::min(micros, *now_micros));
+  };
+  const Duration remaining_pause = get_time_until(table.statement_times().pause_end_micros());
+  // A longer one is from before a recovery that has set the cluster time back.
+  if (remaining_pause > Duration::zero() && remaining_pause <= 2 * kAlterationPause) return remaining_pause;
+  if (current.revision() % kRevisionsPerPause != 0) return {};
+  Duration pause =
+      get_time_until(std::min(*now_micros, table.change_micros()) + kAlterationPause / std::chrono::microseconds(1));
+  if (pause == Duration::zero() || edit.is_deferrable || !table.ParseFromString(change.value)) return pause;
+  pause += std::min(queue_time, kAlterationPause);
+  table.mutable_statement_times()->set_pause_end_micros(*now_micros + pause / std::chrono::microseconds(1));
+  change.value = table.SerializeAsString();
+  return pause;
 }
 
 void run_record_update(Context& context, RegisterKey key, const RecordEditor& editor, UpdateCallback on_done,
@@ -35,15 +46,17 @@ void run_record_update(Context& context, RegisterKey key, const RecordEditor& ed
   const auto proposed_edit = std::make_shared<Edit>();
   const auto proposed_steps = std::make_shared<PlannedSteps>();
   const auto delay = std::make_shared<Duration>();  // As of the editor's last run.
+  const MonotonicTime start_time = context.environment.scheduler.get_time();
   RegisterUpdate update{
       .key = key, .first_ballot = std::move(first_ballot), .region = context.environment.region, .priority = priority};
   if (has_kind(key.name, DescriptorKind::kTable)) update.parent_name = to_underlying(DescriptorKind::kKeyspace);
-  update.updater = [&context, key, editor, has_paused, delay, last_edit, proposed_edit, proposed_steps](
+  update.updater = [&context, key, editor, has_paused, start_time, delay, last_edit, proposed_edit, proposed_steps](
                        const RegisterRecord& current,
                        const RegisterRecord& parent) -> absl::StatusOr<std::optional<RegisterChange>> {
     RegisterChange change;
     TIDEMARK_ASSIGN_OR_RETURN(*last_edit, editor(current, parent, change));
-    if (!has_paused) *delay = get_alteration_delay(context.environment, key, current, *last_edit);
+    const Duration queue_time = context.environment.scheduler.get_time() - start_time;
+    if (!has_paused) *delay = plan_alteration_delay(context.environment, key, current, *last_edit, queue_time, change);
     if (*delay > Duration::zero() && last_edit->is_deferrable) return std::nullopt;
     if (!last_edit->is_changed && !last_edit->is_recorded) return std::nullopt;
     *proposed_edit = *last_edit;

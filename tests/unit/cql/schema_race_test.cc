@@ -512,8 +512,11 @@ class OptionSeriesTest : public FinalizedSchemaRaceTest {
 
 TEST_F(OptionSeriesTest, OneClientPausesForWrites) { EXPECT_GT(measure_longest_pause(1), 900ms); }
 
-TEST_F(OptionSeriesTest, SeveralClientsPauseForWrites) {
-  test::expect_open_bug("K1681", measure_longest_pause(4) > 900ms);
+// K1681
+TEST_F(OptionSeriesTest, SeveralClientsPauseForWrites) { EXPECT_GT(measure_longest_pause(4), 900ms); }
+
+TEST_F(OptionSeriesTest, LongQueueOfClientsPausesForWrites) {
+  test::expect_open_bug("K1681", measure_longest_pause(24) > 900ms);
 }
 
 // K1240.
