@@ -47,7 +47,7 @@ Four connections sent 16,000 writes without timestamps, in two bursts that each 
 
 Beside a paused replica, the first two loads took 4.0 and 3.1 s instead of 2.2 and 1.9, in one run each. No write failed there, nor beside a killed replica or two of release 0.6.
 On the WAN, the claim takes the round trip to the farthest region instead of the nearest. These runs lacked the WAN, and so missed that a bulk load then failed
-([K1670](bugs/K1670-claimed-writes-exceed-target-latency.md)), as it still can beside a slow replica ([K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md)). Of 2,646 pairs of 21 kinds of write, none differed from a sequential execution.
+([K1670](bugs/K1670-claimed-writes-exceed-target-latency.md)), as it still can on a busy node beside a slow replica ([K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md)). Of 2,646 pairs of 21 kinds of write, none differed from a sequential execution.
 
 Only scripted simulations check this order. A rule in the `cql` model, that a write without a timestamp loses to one that starts 300 ms after its arrival, held in 800 seeds with faults.
 But it also held in 1,200 seeds with the whole check removed from the product, so it was not kept. The workload would need short pauses with conflicting writes in them.

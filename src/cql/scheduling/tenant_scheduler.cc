@@ -77,16 +77,6 @@ bool has_turn(const Tenant& tenant) {
   return tenant.credit > 0 && tenant.steps.size() + tenant.computations.size() < kMaxWaitingStepCount;
 }
 
-bool has_room(AdmissionControl& admission, const ScheduledRequest& request, MonotonicTime now) {
-  const Tenant& tenant = *request.tenant;
-  // The requests that have passed a late write may wait for it while they fill the limits, so one always has room.
-  return (request.is_late && tenant.late_write_count == 0) ||
-         (tenant.running_weight < kMaxRunningWeight && (!request.is_late || has_room_for_late_write(tenant)) &&
-          admission.may_start_request(request, now)) ||
-         // So may those of other tenants on its connection. One request at a time then starts beyond every limit.
-         request.blocks_later_request();
-}
-
 void finish_late_write(const ScheduledRequest& request, MonotonicTime now) {
   Tenant& tenant = *request.tenant;
   const Duration target_latency = request.needs_claim ? kTargetClaimedWriteLatency : kTargetLateWriteLatency;
@@ -293,9 +283,27 @@ void TenantScheduler::refuse_request(ScheduledRequest& request, MonotonicTime no
   request.send_refusal();
 }
 
+bool TenantScheduler::may_add_late_write(const ScheduledRequest& request, MonotonicTime now) {
+  const Tenant& tenant = *request.tenant;
+  // A claim waits for the slowest replica, so its latency indicates an overload only while this node is busy.
+  return has_room_for_late_write(tenant) ||
+         (request.needs_claim && tenant.late_write_count < kMinLateWriteCount + kMaxExtraLateWriteCount &&
+          !is_node_busy(now));
+}
+
+bool TenantScheduler::has_room(const ScheduledRequest& request, MonotonicTime now) {
+  const Tenant& tenant = *request.tenant;
+  // The requests that have passed a late write may wait for it while they fill the limits, so one always has room.
+  return (request.is_late && tenant.late_write_count == 0) ||
+         (tenant.running_weight < kMaxRunningWeight && (!request.is_late || may_add_late_write(request, now)) &&
+          admission_.may_start_request(request, now)) ||
+         // So may those of other tenants on its connection. One request at a time then starts beyond every limit.
+         request.blocks_later_request();
+}
+
 bool TenantScheduler::admit_request(const ScheduledRequest& request, MonotonicTime now) {
   Tenant& tenant = *request.tenant;
-  return has_turn(tenant) && has_room(admission_, request, now) &&
+  return has_turn(tenant) && has_room(request, now) &&
          (tenant.quotas.max_requests_per_second == 0 || take_quota_token(tenant, now));
 }
 
@@ -352,7 +360,7 @@ void TenantScheduler::serve_queue(Tenant& tenant, int64_t end_cost, MonotonicTim
     const bool is_expired = is_overdue && (is_draining_ || !next.is_topology_query());
     if (!is_expired && !admit_request(next, now)) {
       // Another lane may have room. A whole rotation restores the order.
-      if (!has_turn(tenant) || has_room(admission_, next, now)) return;
+      if (!has_turn(tenant) || has_room(next, now)) return;
       tenant.queue.skip_lane();
       if (++skip_count >= std::min(tenant.queue.get_lane_count(), kMaxSkippedLaneCount)) return;
       continue;

@@ -79,6 +79,9 @@ class TenantScheduler {
 
  private:
   bool is_node_busy(MonotonicTime now);
+  bool may_add_late_write(const ScheduledRequest& request, MonotonicTime now);
+  // Whether the limits on running requests permit `request` to start.
+  bool has_room(const ScheduledRequest& request, MonotonicTime now);
   void extend_refusals(MonotonicTime now);
   void record_refusal(Tenant& tenant, bool is_retry, MonotonicTime now);
   void refuse_request(ScheduledRequest& request, MonotonicTime now);

@@ -316,19 +316,41 @@ TEST_F(AdmissionControlTest, SlowLateWritesAreLimitedAndDelayNoTimelyWrite) {
 
 class LateWriteLimitTest : public AdmissionControlTest {
  protected:
-  // Returns how many late writes start after the first 128 have finished with `latency`.
+  // Returns how many late writes run after `duration` on a node with spare CPU time.
+  size_t count_writes_on_idle_node(Duration duration, Duration arrival_uncertainty) {
+    database.holds_writes = database.is_request_late = true;
+    database.advance_time(1s);
+    const MonotonicTime receive_time = cluster.get_time() - 100ms;
+    heavy_->receive_bytes(encode_inserts("heavy", 3000, 1), Admission::kAccept, receive_time,
+                          receive_time - arrival_uncertainty);
+    cluster.run_for(duration);
+    const size_t started_count = database.held_writes.size();
+    finish_writes(replication::Outcome::kSuccess);
+    EXPECT_EQ(count_results(await_frames(*heavy_)), 3000);
+    return started_count;
+  }
+
+  void run_busy_node(Duration duration) {
+    for (; duration > Duration::zero(); duration -= 10ms) {
+      node_load.blocked_time += 10ms;
+      cluster.run_for(10ms);
+    }
+  }
+
+  // Returns how many late writes start on a busy node after the first 128 have finished with `latency`.
   size_t count_writes_after_latency(Duration latency, Duration arrival_uncertainty) {
     constexpr size_t kWriteCount = 1000;
     database.holds_writes = database.is_request_late = true;
     database.advance_time(1s);
+    node_load.blocked_time = cluster.get_time().time_since_epoch();
     const MonotonicTime receive_time = cluster.get_time() - 100ms;
     heavy_->receive_bytes(encode_inserts("heavy", kWriteCount, 1), Admission::kAccept, receive_time,
                           receive_time - arrival_uncertainty);
-    cluster.run_for(latency);
+    run_busy_node(latency);
     EXPECT_EQ(database.held_writes.size(), 128);
     finish_writes(replication::Outcome::kSuccess);
     database.holds_writes = true;
-    cluster.run_for(100ms);
+    run_busy_node(100ms);
     const size_t started_count = database.held_writes.size();
     finish_writes(replication::Outcome::kSuccess);
     EXPECT_EQ(count_results(await_frames(*heavy_)), kWriteCount);
@@ -347,6 +369,15 @@ TEST_F(LateWriteLimitTest, DoesNotGrowWhileClaimedWritesAreSlow) {
 
 TEST_F(LateWriteLimitTest, WritesWithoutAClaimHaveALowerTargetLatency) {
   EXPECT_EQ(count_writes_after_latency(400ms, /*arrival_uncertainty=*/0ms), 128);
+}
+
+// K1671
+TEST_F(LateWriteLimitTest, SlowClaimsReachTheMaximumOnAnIdleNode) {
+  EXPECT_EQ(count_writes_on_idle_node(600ms, /*arrival_uncertainty=*/150ms), 2176);
+}
+
+TEST_F(LateWriteLimitTest, SlowWritesWithoutAClaimKeepTheMinimumOnAnIdleNode) {
+  EXPECT_EQ(count_writes_on_idle_node(600ms, /*arrival_uncertainty=*/0ms), 128);
 }
 
 TEST_F(AdmissionControlTest, RetriesWaitInTheQueueForOneSecond) {
