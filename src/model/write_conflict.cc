@@ -56,6 +56,29 @@ auto find_equal_cells(Cells& sorted_cells, const Cell& stored, bool (*is_before)
   return std::span(first, last);
 }
 
+// Returns the union of `ranges` as ascending, disjoint and nonempty ranges.
+std::vector<ClusteringRange> join_ranges(std::vector<ClusteringRange> ranges) {
+  std::ranges::sort(ranges, {}, &ClusteringRange::start);
+  std::vector<ClusteringRange> joined_ranges;
+  for (ClusteringRange& range : ranges) {
+    if (!range.end.empty() && range.end <= range.start) continue;
+    if (!joined_ranges.empty() && joined_ranges.back().end.empty()) break;
+    if (joined_ranges.empty() || joined_ranges.back().end < range.start) {
+      joined_ranges.push_back(std::move(range));
+    } else if (range.end.empty() || joined_ranges.back().end < range.end) {
+      joined_ranges.back().end = std::move(range.end);
+    }
+  }
+  return joined_ranges;
+}
+
+// Returns the first of `joined_ranges` that ends above `key`, or null.
+const ClusteringRange* find_next_range(const std::vector<ClusteringRange>& joined_ranges, std::string_view key) {
+  const auto next = std::ranges::partition_point(
+      joined_ranges, [key](const ClusteringRange& range) { return !range.end.empty() && range.end <= key; });
+  return next == joined_ranges.end() ? nullptr : &*next;
+}
+
 }  // namespace
 
 ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_micros, SendOrder is_sent_later)
@@ -79,6 +102,7 @@ ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_mi
 
   size_t cell_count = 0;
   bool deletes_rows = !deleted_ranges_.empty();
+  deleted_ranges_ = join_ranges(std::move(deleted_ranges_));
   const auto decode_row = [&](WrittenRow& row) {
     RecordReader reader(row.record);
     row.is_deleted = reader.get_delete_version() != Version{};
@@ -114,9 +138,8 @@ bool ConflictDetector::may_follow_mutation(const Version& version) const {
 }
 
 bool ConflictDetector::deletes_range_of(std::string_view clustering_key) const {
-  return std::ranges::any_of(deleted_ranges_, [&](const ClusteringRange& range) {
-    return range.start <= clustering_key && (range.end.empty() || clustering_key < range.end);
-  });
+  const ClusteringRange* range = find_next_range(deleted_ranges_, clustering_key);
+  return range != nullptr && range->start <= clustering_key;
 }
 
 std::vector<CellRange> ConflictDetector::list_cell_ranges(RecordKind kind, std::string_view clustering_key) const {
@@ -205,10 +228,8 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
 
 void ConflictDetector::add_stored_range(std::string_view start, std::string_view end, const Version& version) {
   has_higher_version_ |= !deleted_ranges_.empty();
-  const auto overlaps_range = [&](const ClusteringRange& range) {
-    return (end.empty() || range.start < end) && (range.end.empty() || start < range.end);
-  };
-  if (std::ranges::any_of(deleted_ranges_, overlaps_range)) record_overwrite(version);
+  const ClusteringRange* range = find_next_range(deleted_ranges_, start);
+  if (range != nullptr && (end.empty() || range->start < end)) record_overwrite(version);
   for (auto row = rows_.lower_bound(start); row != rows_.end() && (end.empty() || row->first < end); ++row) {
     cover_row(row->second, version);
   }

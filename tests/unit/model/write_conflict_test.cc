@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <functional>
 
 #include "model/ballot_version.h"
@@ -93,6 +94,52 @@ TEST(WriteConflictTest, DeletesConflictOnlyWithValuesThatTheyCover) {
   EXPECT_TRUE(has_conflict(set_cells("b", {1}, "late"), &MutationBuilder::delete_partition));
   EXPECT_FALSE(has_conflict(set_cells("c", {1}, "late"), delete_range({"a", "c"})));
   EXPECT_FALSE(has_conflict(delete_range({"a", "c"}), &MutationBuilder::delete_partition));
+}
+
+TEST(WriteConflictTest, SeveralDeletedRangesConflictAsTheirUnion) {
+  const std::vector<ClusteringRange> ranges{{"", "b"},  {"a", "d"}, {"b", "c"}, {"d", "e"},
+                                            {"f", "h"}, {"g", ""},  {"i", "j"}};
+  const auto make_deletion = [&](size_t mask) -> Change {
+    return [&, mask](MutationBuilder& builder) {
+      for (size_t index = 0; index < ranges.size(); ++index) {
+        if ((mask >> index & 1) != 0) builder.delete_range(ranges[index]);
+      }
+    };
+  };
+  const auto overwrites_range = [](const Change& deletion, const ClusteringRange& stored) {
+    ConflictDetector detector(make_mutation(deletion, kLateVersion), kArrivalMicros);
+    add_stored_write(detector, delete_range(stored), {kArrivalMicros, 0, 2});
+    return detector.get_later_writes().max_overwritten_micros != 0;
+  };
+  for (size_t mask = 1; mask < size_t{1} << ranges.size(); ++mask) {
+    for (std::string key = "a"; key <= "k"; ++key[0]) {
+      bool is_deleted = false;
+      for (size_t index = 0; index < ranges.size(); ++index) {
+        const auto& [start, end] = ranges[index];
+        is_deleted |= (mask >> index & 1) != 0 && start <= key && (end.empty() || key < end);
+      }
+      EXPECT_EQ(has_conflict(make_deletion(mask), set_cells(key, {1}, "other")), is_deleted) << mask << key;
+      EXPECT_EQ(overwrites_range(make_deletion(mask), {key, std::string(1, static_cast<char>(key[0] + 1))}), is_deleted)
+          << mask << key;
+    }
+  }
+}
+
+// K1762. A comparison of all pairs takes hundreds of times the processor time of the detector's construction.
+TEST(WriteConflictTest, ManyRangesAreNotComparedInPairs) {
+  constexpr int kRangeCount = 40'000;
+  const auto delete_ranges = [](int first_key) -> Change {
+    return [first_key](MutationBuilder& builder) {
+      for (int key = first_key; key < first_key + kRangeCount; ++key)
+        builder.delete_range({std::to_string(key), std::to_string(key) + '0'});
+    };
+  };
+  const std::clock_t start_ticks = std::clock();
+  ConflictDetector detector(make_mutation(delete_ranges(100'000), kLateVersion), kArrivalMicros);
+  const std::clock_t construction_ticks = std::clock() - start_ticks;
+  add_stored_write(detector, delete_ranges(200'000), {kArrivalMicros, 0, 2});
+  EXPECT_FALSE(detector.has_conflict());
+  EXPECT_LT(std::clock() - start_ticks, 20 * construction_ticks + CLOCKS_PER_SEC / 2);
 }
 
 TEST(WriteConflictTest, WriteAfterTheArrivalConflictsOnlyWithSeveralCells) {
