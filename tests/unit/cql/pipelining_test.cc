@@ -5,6 +5,7 @@
 
 #include "cql/query/limits.h"
 #include "session_harness.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::cql {
 namespace {
@@ -128,6 +129,34 @@ INSTANTIATE_TEST_SUITE_P(Keyspaces, RefusedUseTest,
                          testing::Values(std::pair("", "USE light"), std::pair("USE heavy", "USE light"),
                                          std::pair("USE light", "USE heavy"), std::pair("", "use Heavy;"),
                                          std::pair("", "USE \"heavy\"")));
+
+// K1605. The write has arrived before the USE fails, so closing the connection does not stop it.
+TEST_F(PipeliningTest, WriteThatWaitsForAFailingUseEntersNoOtherKeyspace) {
+  run_pipeline({make_query("USE heavy"), make_query("INSERT INTO items (id) VALUES (2)")});
+  // A keyspace that is not cached now cannot be read.
+  for (const size_t node_index : {1, 2}) cluster.stop_node(node_index);
+  database.holds_writes = true;
+  session_->receive_bytes(encode_request(0, Opcode::kQuery, encode_query_body(pad_text("USE uncached"))) +
+                          encode_request(1, Opcode::kQuery, encode_query_body("INSERT INTO items (id) VALUES (1)")));
+  cluster.run_for(10s);
+  ASSERT_EQ(database.held_writes.size(), 0);
+  const std::vector<TestFrame> frames = await_frames(*session_);
+  ASSERT_EQ(frames.size(), 2);
+  EXPECT_EQ(frames[0].get_error_code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(frames[1].body, HasSubstr("No keyspace"));
+  EXPECT_TRUE(session_->is_finished());
+}
+
+TEST_F(PipeliningTest, WriteBehindAnUnpreparedUseEntersNoOtherKeyspace) {
+  run_pipeline({make_query("USE heavy")});
+  TestRequest use = make_execution(run_pipeline({make_preparation("USE light")}).at(0));
+  ++use.body[sizeof(uint16_t)];  // The node does not know this id, like one that only another node has prepared.
+  session_->receive_bytes(encode_request(0, use.opcode, use.body) +
+                          encode_request(1, Opcode::kQuery, encode_query_body("INSERT INTO items (id) VALUES (1)")));
+  ASSERT_EQ(await_frames(*session_).at(0).get_error_code(), ErrorCode::kUnprepared);
+  session_ = open_session();
+  test::expect_open_bug("K1763", count_rows("heavy.items") == 0);
+}
 
 // K1604. The request that they wait for could itself be queued behind the other write.
 TEST_F(PipeliningTest, WritesThatWaitForAnEarlierRequestHoldNoWriteWindow) {
