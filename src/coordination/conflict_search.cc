@@ -199,6 +199,20 @@ storage::KeyRange make_write_mark_range(ShardId shard_id, const StoreName& store
   return {mark_key, storage::get_next_key(mark_key)};
 }
 
+// Reports true if two replicas confirm from memory that no request with a version of at least `min_micros` has changed
+// the cells of `part` with an explicit timestamp. Requires format 5, as such requests do.
+void rule_out_backdated_requests(replication::ShardClient& shard_client, batch::Part part, ClockMicros min_micros,
+                                 Callback<bool> on_done) {
+  stamp_mutation(part.mutation, Version{min_micros});
+  // Above max_visible_micros, only a write whose cells do not have its request's version contests the check.
+  shard_client.write_mutation(
+      part.shard_id,
+      {.mutation = std::move(part.mutation), .version_micros = min_micros, .max_visible_micros = min_micros - 1},
+      [on_done = std::move(on_done)](const replication::WriteResult& result) mutable {
+        on_done(result.late_check == replication::LateCheck::kUncontested);
+      });
+}
+
 // Whether `cell` of a record of `kind` can affect the condition that has read `tested`.
 bool is_tested_cell(const serial::TestedCells& tested, RecordKind kind, const Cell& cell) {
   const ReadRequest& request = tested.read_request;
@@ -279,12 +293,18 @@ void rule_out_overwrites(replication::ShardClient& shard_client, const batch::Pa
                             .partition = search.partition,
                             .min_version_micros = min_backdated_micros};
   run_search(shard_client, std::move(search),
-             [&shard_client, detector, mark_search = std::move(mark_search),
+             [&shard_client, part = part, detector, mark_search = std::move(mark_search),
               on_done = std::move(on_done)](const absl::Status& status) mutable {
                if (!status.ok() || detector->has_conflict()) return on_done(false);
                const ClockMicros min_micros = mark_search.min_version_micros;
                if (min_micros == UINT64_MAX || !detector->has_backdated_deletion(min_micros)) return on_done(true);
-               run_search(shard_client, std::move(mark_search), report_success(std::move(on_done)));
+               run_search(shard_client, std::move(mark_search),
+                          [&shard_client, part = std::move(part), min_micros,
+                           on_done = std::move(on_done)](const absl::Status& mark_status) mutable {
+                            if (!absl::IsAborted(mark_status)) return on_done(mark_status.ok());
+                            // The writes of other rows and columns raise both bounds.
+                            rule_out_backdated_requests(shard_client, std::move(part), min_micros, std::move(on_done));
+                          });
              });
 }
 

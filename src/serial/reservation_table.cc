@@ -47,6 +47,19 @@ bool ReservationTable::Entry::conflicts_with(const Reservation& other, bool is_o
   });
 }
 
+bool ReservationTable::has_tied_conflict(const Entries& entries, ShardId shard_id, const Reservation& reservation) {
+  if (!reservation.has_sender()) return false;
+  const std::pair<uint64_t, uint64_t> sender(reservation.sender().writer_id(), reservation.sender().connection_id());
+  const auto [first, end] =
+      find_versions(entries, shard_id, reservation.version_micros(), reservation.version_micros() + 1);
+  return std::any_of(first, end, [&](const auto& element) {
+    const Entry& other = element.second;
+    return other.commutation.class_id != reservation.commutation_class() && other.sender && *other.sender != sender &&
+           (other.conflicts_with(reservation, /*is_other_reader=*/true) ||
+            other.conflicts_with(reservation, /*is_other_reader=*/false));
+  });
+}
+
 AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_id, const Reservation& reservation) {
   const ClockMicros version_micros = reservation.version_micros();
   const MonotonicTime now = scheduler_.get_time();
@@ -67,7 +80,9 @@ AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_
   const Entries::key_type key{shard_id, version_micros, reservation.id()};
   if (!entries_.contains(key)) {
     if (has_conflict(find_versions(entries_, shard_id, version_micros + 1), false) ||
-        has_conflict(find_versions(finished_readers_, shard_id, version_micros + 1), false)) {
+        has_conflict(find_versions(finished_readers_, shard_id, version_micros + 1), false) ||
+        has_tied_conflict(entries_, shard_id, reservation) ||
+        has_tied_conflict(finished_readers_, shard_id, reservation)) {
       return AcceptorReply::OVERTAKEN;
     }
     const TenantId tenant_id{reservation.tenant_id()};

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <functional>
 #include <set>
+#include <utility>
 
 #include "cql/error.h"
 #include "cql/query/limits.h"
 #include "cql/types/ordered_encoding.h"
 #include "model/big_endian.h"
+#include "model/explicit_timestamp.h"
 #include "model/list_element_key.h"
 #include "model/read_request.h"
 #include "model/token.h"
@@ -179,11 +181,22 @@ void RowWriter::remove_elements(const Column& column, const ValueList& elements)
   if (list == nullptr) return;
   std::erase_if(list->elements, [&](const ListElement& element) {
     if (!keys.contains(encode_ordered(element_type, element.value))) return false;
+    if (partition_.versions) check_removed_element(partition_.versions->assigned, column, *list, element);
     const bool is_updated = is_updated_assigned_element(element.key, element.value);
     delete_list_element(column, element.key, /*spares_assigned_key=*/is_updated);
     partition_.removes_updated_element |= is_updated && is_assigned_element_key(element.key);
     return true;
   });
+}
+
+void RowWriter::check_removed_element(const Version& version, const Column& column, List& list,
+                                      const ListElement& element) {
+  if (element.version != make_explicit_version(element.version.clock_micros, /*is_tombstone=*/false)) return;
+  const Version addition = decode_addition_version(element.key);
+  partition_.has_ambiguous_element |= addition > version;
+  // The key of an assigned element does not show the version of its request.
+  if (addition == Version{} && !std::exchange(list.has_removal_probe, true))
+    add_whole_cell(partition_.removal_probe, column);
 }
 
 void RowWriter::delete_list_element(const Column& column, std::string_view element_key, bool spares_assigned_key) {
@@ -284,7 +297,7 @@ void RowWriter::check_list_index(const PlainWriteVersions& versions, const List&
   const auto expires_by = [](ClockMicros micros, const ListElement& stored) {
     return stored.expiry_micros != 0 && stored.expiry_micros <= micros;
   };
-  partition_.has_ambiguous_index |=
+  partition_.has_ambiguous_element |=
       is_assigned_later || is_appended_after(element.key, version) || list.has_tied_prepend ||
       std::any_of(list.elements.begin(), list.elements.begin() + static_cast<ptrdiff_t>(index) + 1,
                   std::bind_front(expires_by, versions.max_expiry_micros));

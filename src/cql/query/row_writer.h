@@ -50,11 +50,13 @@ struct PartitionWrite {
   bool has_prepended_element = false;
   // Sets a whole cell for each list that the mutation addresses by index; see ConflictDetector.
   std::optional<MutationBuilder> index_probe;
+  // The same for each list from which it removes by value an element that was assigned with an explicit timestamp.
+  std::optional<MutationBuilder> removal_probe;
   // A removal by value deletes an assigned element whose value was updated in place. A repetition of the assignment
   // would store another value under that key.
   bool removes_updated_element = false;
-  // An index resolves to an element that was added above versions->assigned, or is shifted by a later expiry.
-  bool has_ambiguous_index = false;
+  // An edit resolves to an element that was added above versions->assigned, or an index is shifted by a later expiry.
+  bool has_ambiguous_element = false;
   // An update by index sets an expiry that can pass before the write takes effect. That shifts indexes.
   bool sets_near_expiry = false;
   ClockMicros replaced_expiry_micros = UINT64_MAX;  // The first such expiry that an update by index replaces.
@@ -105,6 +107,7 @@ class RowWriter {
     bool has_stored_elements = false;
     // Another event loop has prepended with the write's timestamp. Further attempts could order the two differently.
     bool has_tied_prepend = false;
+    bool has_removal_probe = false;
     std::optional<int64_t> assigned_value_hash;  // Set if the statement assigns the whole list.
   };
 
@@ -122,6 +125,8 @@ class RowWriter {
   void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
   // Sets the members of partition_ that decide whether a plain write may change the element at `index`.
   void check_list_index(const PlainWriteVersions& versions, const List& list, size_t index, bool is_update);
+  // The same for a removal by value. Its tombstone would beat an element that a later request has backdated.
+  void check_removed_element(const Version& version, const Column& column, List& list, const ListElement& element);
   // `spares_assigned_key` keeps the value that a concurrent repetition of the list's assignment gives the element.
   void delete_list_element(const Column& column, std::string_view element_key, bool spares_assigned_key);
   // Adds to the element hashes of partition_. Without `value`, the hash stands for the indexes of the list.

@@ -456,7 +456,7 @@ class WriteExecution final : public Execution {
           TIDEMARK_CO_RETURN_IF_ERROR(co_await check_list_indexes(/*concurrent_micros=*/0));
         co_return status;
       }
-      if (std::ranges::any_of(get_partitions(), &PartitionWrite::has_ambiguous_index))
+      if (std::ranges::any_of(get_partitions(), &PartitionWrite::has_ambiguous_element))
         co_return describe_timeout(Effect::kNone);
       if (!is_first_read || std::ranges::none_of(get_partitions(), &PartitionWrite::removes_updated_element)) break;
       co_await sleep_until_age(kReplicationWait);
@@ -507,12 +507,17 @@ class WriteExecution final : public Execution {
     const Version max_concurrent_version{min_micros + concurrent_micros};
     if (read_latest_micros() <= min_micros) co_return absl::OkStatus();
     bool are_unchanged = true;
-    for (PartitionWrite& partition : get_partitions()) {
-      if (!partition.index_probe) continue;
+    const auto check_probe = [&](const clock::AssignedVersion& assigned, const batch::Part& probe) {
       context_.database.rule_out_overwrites(
-          assigned_, finish_part(partition, *partition.index_probe, max_concurrent_version), list_read_level_,
-          /*min_backdated_micros=*/min_micros,
+          assigned, probe, list_read_level_, /*min_backdated_micros=*/min_micros,
           operations_.make_callback([&](bool is_unchanged) { are_unchanged &= is_unchanged; }));
+    };
+    for (PartitionWrite& partition : get_partitions()) {
+      if (partition.index_probe)
+        check_probe(assigned_, finish_part(partition, *partition.index_probe, max_concurrent_version));
+      // No write is above this probe or tied with it, so only a backdated assignment refuses a removal by value.
+      if (partition.removal_probe)
+        check_probe({}, finish_part(partition, *partition.removal_probe, Version{UINT64_MAX}));
     }
     co_await operations_.wait_for_all();
     co_return are_unchanged ? absl::OkStatus() : describe_timeout(Effect::kNone);

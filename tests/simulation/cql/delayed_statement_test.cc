@@ -82,13 +82,13 @@ class DelayedStatementTest : public ScriptedCalls {
     execute_statement("UPDATE {table} SET l = l + [3, 4, 5] WHERE {row}");
   }
 
-  // Inserts [1, 2, 3] with an explicit timestamp. After `delay`, updates l[0] beside such a write of another row.
-  const Call& update_backdated_list(Duration delay) {
+  // Inserts [1, 2, 3] with an explicit timestamp. After `delay`, updates l[0] beside `concurrent_text`.
+  const Call& update_backdated_list(Duration delay, const std::string& concurrent_text) {
     execute_statement("INSERT INTO {table} (k, c, l) VALUES ({key}, 0, [1, 2, 3]) USING TIMESTAMP {past}");
     simulator_.run_for(delay);
     const Call& update = start_call(kEurope, make_request("UPDATE {table} SET l[0] = 9 WHERE {row}"));
     simulator_.run_for(10ms);
-    execute_statement("UPDATE {table} USING TIMESTAMP {past} SET a = 1 WHERE k = {key} AND c = 1", kEurope);
+    execute_statement(concurrent_text, kEurope);
     wait_for_calls();
     return update;
   }
@@ -237,6 +237,64 @@ TEST_F(DelayedStatementTest, UpdateByIndexFollowsRemovalOfItsConnectionWithItsTi
   EXPECT_THAT(read_column("l"), ElementsAre(2, 9));
 }
 
+// K1761. The speculative attempt of the update follows no removal on its connection.
+TEST_F(DelayedStatementTest, AttemptsOfUpdateByIndexChangeOneElementAfterShiftWithTheirTimestamp) {
+  for (const std::string text :
+       {"UPDATE {table} SET l = l - [1] WHERE {row}", "UPDATE {table} SET l[0] = null WHERE {row}"}) {
+    for (const auto& [first_node, second_node] :
+         {std::pair(kEast, kWest), std::pair(kEurope, kEast), std::pair(kWest, kEurope)}) {
+      for (const Duration delay : {0ms, 10ms, 25ms}) {
+        execute_statement("UPDATE {table} SET l = [1, 2, 3, 4, 5] WHERE {row}");
+        simulator_.run_for(1s);
+        const Request update = make_request("UPDATE {table} SET l[2] = 9 WHERE {row}");
+        start_call(first_node, make_request(text));
+        start_call(first_node, update);
+        simulator_.run_for(delay);
+        start_call(second_node, update);
+        wait_for_calls();
+        EXPECT_EQ(std::ranges::count(read_column("l"), 9), 1)
+            << text << " first_node=" << first_node << " delay_ms=" << delay / 1ms;
+      }
+    }
+  }
+}
+
+class BackdatedElementTest : public DelayedStatementTest, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Statements, BackdatedElementTest,
+                         testing::Values("UPDATE {table} USING TIMESTAMP {past} SET l = l + [1] WHERE {row}",
+                                         "UPDATE {table} USING TIMESTAMP {past} SET l = [1] + l WHERE {row}",
+                                         "UPDATE {table} USING TIMESTAMP {past} SET l = [1] WHERE {row}"));
+
+// K1760
+TEST_P(BackdatedElementTest, RepeatedRemovalSparesElementOfLaterRequest) {
+  const Request removal = execute_statement("UPDATE {table} SET l = l - [1] WHERE {row}");
+  execute_statement(GetParam());
+  for (const int node_index : {kEast, kWest, kEurope}) run_attempt(node_index, removal);
+  EXPECT_THAT(read_column("l"), ElementsAre(1));
+}
+
+TEST_P(BackdatedElementTest, PausedTimelyRemovalSparesElementOfLaterRequest) {
+  const Request removal = make_request("UPDATE {table} SET l = l - [1] WHERE {row}");
+  start_call(kEurope, removal);
+  simulator_.run_for(5ms);
+  pause_node(kEurope, 3s);
+  execute_request(removal);
+  execute_statement(GetParam());
+  wait_for_calls();
+  EXPECT_THAT(read_column("l"), ElementsAre(1));
+}
+
+TEST_P(BackdatedElementTest, LaterRemovalSucceedsBesideOtherWrites) {
+  execute_statement(GetParam());
+  const Request removal = make_request("UPDATE {table} SET l = l - [1] WHERE {row}");
+  simulator_.run_for(100ms);
+  execute_statement("UPDATE {table} USING TIMESTAMP {past} SET l = [4] WHERE k = {key} AND c = 1");
+  execute_statement("UPDATE {table} SET l = [2] + l WHERE {row}");
+  execute_request(removal);
+  EXPECT_THAT(read_column("l"), ElementsAre(2));
+}
+
 class BackdatedDeletionTest : public DelayedStatementTest, public testing::WithParamInterface<const char*> {};
 
 INSTANTIATE_TEST_SUITE_P(Statements, BackdatedDeletionTest,
@@ -324,15 +382,46 @@ TEST_P(BackdatedDeletionTest, RepeatedUpdateByIndexSparesElementAfterMaximumBack
   EXPECT_THAT(read_column("l"), ElementsAre(9, 4, 5));
 }
 
+// K1676: the other rows' writes must not hide the deletion from the replicas' memory, even if they evict it.
+TEST_P(BackdatedDeletionTest, RepeatedUpdateByIndexSparesElementAfterEvictionOfDeletion) {
+  store_list_of_two_ages();
+  const Request update = execute_statement("UPDATE {table} SET l[2] = 9 WHERE {row}");
+  execute_statement(GetParam());
+  simulator_.run_for(3s);
+  for (int index = 2; index < 200; ++index)
+    start_call(kEast, make_request(fmt::format("UPDATE {{table}} SET a = 1 WHERE k = {{key}} AND c = {}", index)));
+  wait_for_calls();
+  run_attempt(kWest, update);
+  EXPECT_THAT(read_column("l"), ElementsAre(9, 4, 5));
+}
+
+// The replicas remember a write of several rows as one of all rows.
+constexpr const char* kBackdatedWriteOfOtherLists =
+    "UPDATE {table} USING TIMESTAMP {past} SET l = [4] WHERE k = {key} AND c IN (1, 2)";
+
 // K1675
 TEST_F(DelayedStatementTest, UpdateByIndexOfOldListSucceedsBesideBackdatedWriteOfOtherRow) {
-  const Call& update = update_backdated_list(/*delay=*/10s);
+  const Call& update = update_backdated_list(/*delay=*/10s, kBackdatedWriteOfOtherLists);
   EXPECT_EQ(update.get_outcome(), Outcome::kSuccess) << update.describe_call();
   EXPECT_THAT(read_column("l"), ElementsAre(9, 2, 3));
 }
 
-TEST_F(DelayedStatementTest, UpdateByIndexOfRecentListSucceedsBesideBackdatedWriteOfOtherRow) {
-  const bool is_applied = update_backdated_list(/*delay=*/1s).get_outcome() == Outcome::kSuccess;
+// K1676
+TEST_F(DelayedStatementTest, UpdateByIndexOfRecentListSucceedsBesideBackdatedWriteOfOtherCells) {
+  for (const char* text : {"UPDATE {table} USING TIMESTAMP {past} SET a = 1 WHERE k = {key} AND c = 1",
+                           "UPDATE {table} USING TIMESTAMP {past} SET l = [4] WHERE k = {key} AND c = 1",
+                           "DELETE FROM {table} USING TIMESTAMP {past} WHERE k = {key} AND c = 1",
+                           "UPDATE {table} USING TIMESTAMP {past} SET a = 1 WHERE {row}"}) {
+    const Call& update = update_backdated_list(/*delay=*/1s, text);
+    EXPECT_EQ(update.get_outcome(), Outcome::kSuccess) << text << update.describe_call();
+    EXPECT_THAT(read_column("l"), ElementsAre(9, 2, 3)) << text;
+    simulator_.run_for(2s);
+  }
+}
+
+TEST_F(DelayedStatementTest, UpdateByIndexOfRecentListSucceedsBesideBackdatedWriteOfSeveralLists) {
+  const Call& update = update_backdated_list(/*delay=*/1s, kBackdatedWriteOfOtherLists);
+  const bool is_applied = update.get_outcome() == Outcome::kSuccess;
   EXPECT_THAT(read_column("l"), ElementsAre(is_applied ? 9 : 1, 2, 3));
   test::expect_open_bug("K1676", is_applied);
 }
