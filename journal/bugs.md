@@ -724,15 +724,15 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1550](bugs/K1550-huge-writes-fill-store-reserve.md) | Writes that each store many megabytes fail other tenants' writes on small nodes | open | `StoreBacklogTest.AllowanceCountsTheStoredSizeOfAWrite` |
 | [K1551](bugs/K1551-long-keys-stall-the-loop.md) | Reads of many rows under a long partition key delay other tenants | fixed | `LoopReadTest.AbsentLongKeysCountAsWork` |
 | [K1675](bugs/K1675-old-backdated-tombstone-refuses-edits.md) | A list that was inserted USING TIMESTAMP refuses edits by index for good beside writes of other rows | fixed | `DelayedStatementTest.UpdateByIndexOfOldListSucceedsBesideBackdatedWriteOfOtherRow` |
-| [K1676](bugs/K1676-backdated-list-refuses-edits.md) | An edit by index of a list that was assigned USING TIMESTAMP fails beside writes of other rows | open | `DelayedStatementTest.UpdateByIndexOfRecentListSucceedsBesideBackdatedWriteOfOtherRow` |
+| [K1676](bugs/K1676-backdated-list-refuses-edits.md) | An edit by index of a list that was assigned USING TIMESTAMP fails beside writes of other rows | partly fixed | `DelayedStatementTest.UpdateByIndexOfRecentListSucceedsBesideBackdatedWriteOfOtherCells` |
 | [K1643](bugs/K1643-tied-removal-shifts-timely-attempt.md) | One update by index overwrites two elements beside a removal with its timestamp | fixed | `DelayedStatementTest.PausedAttemptOfUpdateByIndexSparesElementAfterRemovalWithItsTimestamp`, `UpdateByIndexFollowsRemovalOfItsConnectionWithItsTimestamp` |
 | [K1561](bugs/K1561-large-keyspace-keeps-its-name.md) | The name of a dropped keyspace with thousands of tables stays taken for minutes | open | `DelayedChangeTest.KeyspaceRecreationTimeIsIndependentOfTableCount` |
 | [K1680](bugs/K1680-paused-alterations-are-reordered.md) | A healthy cluster refuses `ALTER TABLE ... WITH` | fixed | `FinalizedSchemaRaceTest.PauseDoesNotReorderOptionChanges`, `OptionSeriesTest.OneClientPausesForWrites` |
-| [K1681](bugs/K1681-concurrent-option-changes-never-pause.md) | Option changes of several clients leave writes no pause | open | `OptionSeriesTest.SeveralClientsPauseForWrites` |
+| [K1681](bugs/K1681-concurrent-option-changes-never-pause.md) | Option changes of several clients leave writes no pause | partly fixed | `OptionSeriesTest.SeveralClientsPauseForWrites` |
 | [K1682](bugs/K1682-collector-removes-copies-of-lost-tables.md) | The fence collector removes the definition copies of lost tables | fixed | `FenceCollectorTest.KeepsTheCopiesOfObjectsThatAreLostWithoutADrop` |
 | [K1683](bugs/K1683-truncation-fence-counts-as-drop.md) | A table that is lost just after a truncation loses its definition copies | fixed | `FenceCollectorTest.KeepsTheCopiesOfATableThatIsLostAfterATruncation` |
 | [K1670](bugs/K1670-claimed-writes-exceed-target-latency.md) | One short pause fails a third of a bulk load without timestamps on the WAN | fixed | `LateWriteLimitTest.GrowsAtTheWanLatencyOfClaimedWrites` |
-| [K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md) | Part of a backlog without timestamps fails beside a slow replica or on one counter | open | `UncertainArrivalTest.SlowThirdReplicaDoesNotDelayWrite` |
+| [K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md) | Part of a backlog without timestamps fails beside a slow replica or on one counter | partly fixed | `UncertainArrivalTest.SlowThirdReplicaDoesNotDelayWrite` |
 | [K1780](bugs/K1780-link-faster-than-floor.md) | A lagging client's write can lose on a link that is faster than the link floor | open | `OpenClockBugTest.LaggingWriteBeatsAcknowledgedOneOnAsymmetricLinks` |
 | [K1781](bugs/K1781-new-call-joins-equal-write.md) | A new call with an earlier write's timestamp and changes can lose to a write of the meantime | open | `OpenOrderBugTest.CallThatRepeatsEarlierTimestampBeatsAcknowledgedWrite` |
 | [K1782](bugs/K1782-cluster-time-resumes-behind.md) | TTLs end late after a power loss of all nodes beside a wall clock that is behind | open | `OpenClockBugTest.ClusterTimeCountsOutageBesideOneLaggingWallClock` |
@@ -742,3 +742,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1723](bugs/K1723-long-step-makes-delayed-request-new.md) | After a step of the wall clocks by over a minute, a request that is delayed by as much looks new | open | `OpenClockBugTest.RequestThatIsDelayedByALongStepIsRefused` |
 | [K1724](bugs/K1724-previous-release-keeps-its-faults.md) | During an upgrade, nodes of release 0.6 keep their faults | open | `tests/regression/upgrade/test_faults_of_previous_release.py::test_repeated_update_by_index_at_old_node_spares_next_element` |
 | [K1727](bugs/K1727-slow-disk-raises-p99-of-other-region.md) | Beside a slow disk in east, west's write p99 is a third above its minimum | open | None; see its file |
+| [K1760](bugs/K1760-repeated-removal-deletes-backdated-element.md) | A repeated removal by value deletes an element that a later request added USING TIMESTAMP | fixed | `BackdatedElementTest` |
+| [K1761](bugs/K1761-attempt-of-update-misses-tied-removal.md) | One update by index changes two elements after a pipelined removal with its timestamp | fixed | `DelayedStatementTest.AttemptsOfUpdateByIndexChangeOneElementAfterShiftWithTheirTimestamp` |
+| [K1762](bugs/K1762-late-range-deletion-stalls-loop.md) | One late DELETE of many ranges stalls its event loop | fixed | `WriteConflictTest.ManyRangesAreNotComparedInPairs` |
+| [K1763](bugs/K1763-write-behind-unprepared-use.md) | A write behind a prepared USE that gets Unprepared enters the previous keyspace | open | `PipeliningTest.WriteBehindAnUnpreparedUseEntersNoOtherKeyspace` |
