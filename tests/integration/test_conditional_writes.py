@@ -66,6 +66,19 @@ def test_invalid_statement_changes_nothing(session: Session, text: str, message:
 
 
 @pytest.mark.usefixtures("keyspace")
+@pytest.mark.parametrize(("restriction", "expected_value"), [("", None), ("AND c > 5", 3)])
+def test_refuted_batch_shows_regular_columns_only_if_it_names_rows(
+    session: Session, restriction: str, expected_value: int | None
+) -> None:
+    """K1791."""
+    session.execute(TABLE)
+    session.execute("INSERT INTO t (k, c, owner, v) VALUES (1, 2, 'Ada', 3)")
+    insert = "INSERT INTO t (k, owner) VALUES (1, 'Bo') IF NOT EXISTS"
+    batch = f"BEGIN BATCH DELETE FROM t WHERE k = 1 {restriction}; {insert} APPLY BATCH"
+    assert fetch_rows(session, batch) == [(False, 1, 2, "Ada", None, expected_value)]
+
+
+@pytest.mark.usefixtures("keyspace")
 def test_condition_reads_only_its_columns(session: Session) -> None:
     session.execute("CREATE TABLE files (id int PRIMARY KEY, version int, parts map<int, blob>)")
     add_part = session.prepare("UPDATE files SET parts[?] = ? WHERE id = 1")

@@ -28,6 +28,7 @@ EAST_INDEXES = (0, 3)
 WAN_DELAY_MILLIS = 230
 # Below every timeout and heartbeat of the clients, so that only the node's answer could end a wait for it earlier.
 BLOCKED_SECONDS = 25
+RUST_BLOCKED_SECONDS = 9
 NEW_STATEMENT_COUNT = 12
 ISOLATED_TEXT_COUNT = 4
 PIPELINE_COUNT = 4
@@ -115,11 +116,25 @@ def execute_unless_blocked(
     """As execute_in_all, but a client without an answer after BLOCKED_SECONDS has the answer "blocked"."""
     for client in clients.values():
         client.send_command(command, key, statement)
-    deadline = time.monotonic() + BLOCKED_SECONDS
-    return {
-        language: client.read_answer() if client.has_answer(max(0, deadline - time.monotonic())) else "blocked"
-        for language, client in clients.items()
-    }
+    start_time = time.monotonic()
+    answers = {}
+    for language, client in sorted(clients.items(), key=lambda item: item[0] != "rust"):
+        deadline = start_time + (RUST_BLOCKED_SECONDS if language == "rust" else BLOCKED_SECONDS)
+        answers[language] = (
+            client.read_answer() if client.has_answer(max(0, deadline - time.monotonic())) else "blocked"
+        )
+    return answers
+
+
+def test_rust_session_starts_beside_paused_node(new_cluster: LocalCluster, session: Session) -> None:
+    """K1792. The driver's default keepalive ends the wait after 60 s."""
+    new_cluster.pause_nodes(2)
+    with start_clients(new_cluster, ["rust"]) as clients:
+        clients["rust"].send_command("write", 0, INSERT)
+        assert clients["rust"].has_answer(45)
+        assert clients["rust"].read_answer() == "ok"
+    select = SimpleStatement("SELECT id FROM app.parcels WHERE depot = 0", consistency_level=ConsistencyLevel.QUORUM)
+    assert list(session.execute(select)) == [(0,)]
 
 
 @pytest.mark.parametrize("paused_index", [0, 2], ids=["contact node", "other region"])

@@ -44,7 +44,7 @@ void ConditionBinder::add_write(const WritePlan& write) {
       if (needs_elements && operation.column->type->kind == TypeKind::kList) list_columns_.insert(operation.column);
     }
   }
-  writes_rows_ |= !write.is_static_only;
+  writes_rows_ |= schema_.clustering_count == 0 || write.restrictions.has_clustering_key_condition();
   if (!write.if_clause) return;
   writes_static_row_ |= write.writes_static_columns();
   const ConditionPlan& clause = *write.if_clause;

@@ -22,7 +22,11 @@ pub fn configure_session(builder: SessionBuilder) -> SessionBuilder {
         .load_balancing_policy(DefaultPolicy::builder().prefer_datacenter("east".to_string()).build())
         .speculative_execution_policy(Some(Arc::new(speculation)))
         .build();
-    builder.default_execution_profile_handle(profile.into_handle()).timestamp_generator(TIMESTAMPS.clone())
+    builder
+        .default_execution_profile_handle(profile.into_handle())
+        .timestamp_generator(TIMESTAMPS.clone())
+        .keepalive_interval(Duration::from_secs(2)) // A new session waits for a paused node until a keepalive fails.
+        .keepalive_timeout(Duration::from_secs(10))
 }
 
 pub struct SharedStatement {

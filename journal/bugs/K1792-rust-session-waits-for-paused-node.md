@@ -1,0 +1,24 @@
+# K1792: A new Rust session waits a minute beside a paused node
+
+- **State:** fixed in the recommended settings
+- **Found by:** a model tester of clients
+- **Test:** `tests/integration/test_recommended_settings.py::test_rust_session_starts_beside_paused_node`
+
+## Symptom
+
+`SessionBuilder::build` took 60 s while any node was paused, also one of another region. The other four drivers started. Release 0.6 does the same.
+
+## Cause
+
+`scylla` 1.3.1 waits until the pools of all nodes are initialized. The kernel of a paused node accepts the connection, and the driver's `OPTIONS` has no timeout, so only
+the keepalive ends the wait: 30 s of interval and 30 s of timeout. The server cannot help.
+
+## Fix
+
+The recommended settings send a keepalive every 2 s, with a timeout of 10 s. That is above the 7 s in which a node answers any request.
+
+The test of K1238 relied on a keepalive above its limit of 25 s, so its limit for Rust is now 9 s.
+
+## Cost
+
+The session still waits 12 s. Each connection sends an `OPTIONS` every 2 s.
