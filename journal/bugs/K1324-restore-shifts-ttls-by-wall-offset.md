@@ -17,6 +17,8 @@ Blocks hold expiry times in the source's cluster time, and the target compared t
 The manifest names the source cluster. For another cluster, the command adds the difference of the wall offsets to each expiry time if it is 250 ms or more, at the cost of compressing each block again.
 The command rewrites the blocks because a node of release 0.6 would ignore a new request field. The source itself gets no shift, since its TTLs do not follow a step of its wall clocks.
 
+An export of `tidemark recover` takes the offset from the last epoch in the node's cluster record.
+
 ## What remains
 
-Backups and archives by release 0.6 have no wall offset. An export of `tidemark recover` records none either; it could take it from the surviving cluster record.
+Backups and archives by release 0.6 have no wall offset, and nothing in them implies it. `test_values_of_an_old_backup_keep_their_ttls` is expected to fail.

@@ -15,8 +15,9 @@ In the directory alone, an erased end looks like an earlier crash. `serve` detec
 
 ## Fix
 
-Not attempted. The export could read the boot record, whose name derives from the node's peer address. That helps only on the node's own machine, before a reboot.
+The export reads the boot records of its cluster, and selects them by the disk id. If one names a position that the log lacks, the export warns that it lacks the latest writes; that also exposes an older copy of the directory.
+If the log extends beyond its stamp, as after a crash, and no record is of that boot, it warns that an erased end cannot be ruled out. `restore` repeats both.
 
 ## Cost
 
-None yet.
+The export of a crashed node after a reboot, or on another machine, always has the second warning. `inspect --verify-log` still checks only the directory.

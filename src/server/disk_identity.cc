@@ -45,9 +45,19 @@ void remove_oldest_records(const std::string& prefix) {
   }
 }
 
-// The name identifies the node, whichever directory it runs on. Moving a field of BootRecord needs another prefix.
+// Moving a field of BootRecord needs another prefix.
+std::string make_record_prefix(uid_t user_id) { return fmt::format("/tidemark-boot1-{}-", user_id); }
+
+// Any user can create files in /dev/shm.
+bool is_private_file(const net::FileDescriptor& file, uid_t user_id) {
+  struct stat status {};
+  return fstat(file.get_value(), &status) == 0 && status.st_uid == user_id && status.st_nlink == 1 &&
+         (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
+// The name identifies the node, whichever directory it runs on.
 std::shared_ptr<BootRecord> map_boot_record(const Config& config, uint64_t cluster_id) {
-  const std::string prefix = fmt::format("/tidemark-boot1-{}-", geteuid());
+  const std::string prefix = make_record_prefix(geteuid());
   const std::string name = fmt::format(
       "{}{:016x}-{:016x}", prefix, cluster_id,
       compute_hash(fmt::format("{} {}", to_underlying(config.node_id), cluster::format_address(config.peer_address))));
@@ -56,10 +66,8 @@ std::shared_ptr<BootRecord> map_boot_record(const Config& config, uint64_t clust
   for (int attempt = 0; file.is_valid() && attempt < kLockAttemptCount && !try_locking(file); ++attempt) {
     std::this_thread::sleep_for(kLockRetryInterval);
   }
-  struct stat status {};
-  // Any user can create files in /dev/shm. The allocation prevents a SIGBUS if it is full.
-  const bool is_usable = try_locking(file) && fstat(file.get_value(), &status) == 0 && status.st_uid == geteuid() &&
-                         status.st_nlink == 1 && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0 &&
+  // The allocation prevents a SIGBUS if /dev/shm is full.
+  const bool is_usable = try_locking(file) && is_private_file(file, geteuid()) &&
                          posix_fallocate(file.get_value(), 0, sizeof(BootRecord)) == 0 &&
                          futimens(file.get_value(), nullptr) == 0;
   remove_oldest_records(prefix);
@@ -113,6 +121,24 @@ uint64_t update_directory_id(const std::string& path, BootRecord& record) {
 }
 
 }  // namespace
+
+std::vector<DurableMark> read_boot_marks(const std::string& data_directory, uint64_t cluster_id, uint64_t disk_id) {
+  struct stat status {};
+  if (stat(data_directory.c_str(), &status) != 0) return {};
+  const std::string prefix = fmt::format("{}{:016x}-", make_record_prefix(status.st_uid), cluster_id);
+  std::vector<DurableMark> marks;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/dev/shm", error)) {
+    const std::string name = "/" + entry.path().filename().string();
+    if (!name.starts_with(prefix)) continue;
+    const net::FileDescriptor file(shm_open(name.c_str(), O_RDONLY | O_NONBLOCK, 0));
+    BootRecord record;
+    if (is_private_file(file, status.st_uid) && read(file.get_value(), &record, sizeof(record)) > 0 &&
+        record.disk_id == disk_id)
+      marks.push_back({record.boot_id, record.position});
+  }
+  return marks;
+}
 
 DiskIdentity::DiskIdentity(const Config& config, uint64_t cluster_id, uint64_t disk_id,
                            lifecycle::DataDirectory& directory, StopSignal& stop_signal)

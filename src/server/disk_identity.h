@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "lifecycle/data_directory.h"
 #include "replication/disk_evidence.h"
@@ -10,6 +11,10 @@
 #include "server/process_control.h"
 
 namespace tidemark::server {
+
+// Returns how far the processes on the disk `disk_id` had synced its log, according to the boot records on this machine
+// that belong to the owner of `data_directory`. Changes nothing.
+std::vector<DurableMark> read_boot_marks(const std::string& data_directory, uint64_t cluster_id, uint64_t disk_id);
 
 // Provides the node's DiskEvidence. Its BootRecord is a file in /dev/shm. Thread-safe.
 class DiskIdentity {

@@ -89,6 +89,46 @@ TableLosses list_table_losses(const ClusterSurvey& survey, const RecoveryOptions
   return losses;
 }
 
+// An export reads a temporary copy, so its damage may be that of another volume. Returns whether `copy` has exports,
+// all of which have damage that the node's own copy lacks.
+absl::StatusOr<bool> are_only_exports_damaged(const ClusterSurvey& survey, const RecoveryOptions& options,
+                                              const replication::proto::CopyReport& copy) {
+  bool has_export = false;
+  bool needs_scan = false;
+  for (const server::ExportedCopies& exported : options.exports) {
+    if (!is_copy_exported(exported, survey.record, copy)) continue;
+    has_export = true;
+    const auto found = std::ranges::find(exported.copies(), copy.shard_id(), &replication::proto::CopyReport::shard_id);
+    if (found->is_log_damaged() && !copy.is_log_damaged()) continue;
+    if (copy.has_damaged_ranges() || !absl::c_linear_search(exported.damaged_shard_ids(), copy.shard_id()))
+      return false;
+    needs_scan = true;
+  }
+  if (!needs_scan) return has_export;
+  server::CopyTasks tasks;
+  tasks.add_tasks()->set_shard_id(copy.shard_id());
+  TIDEMARK_ASSIGN_OR_RETURN(const std::set<uint32_t> unreadable_ids,
+                            scan_node_copies(survey, copy.holder().node_id(), std::move(tasks)));
+  return unreadable_ids.empty();
+}
+
+// Returns the obstacle to deleting the copies that are more complete than their exports, if there are any.
+absl::StatusOr<std::string> find_damaged_exports(const ClusterSurvey& survey, const RecoveryOptions& options,
+                                                 const ShardSurvey& shards) {
+  std::set<uint32_t> shard_ids;
+  for (const BlockedShard& shard : shards.blocked_shards) {
+    for (const replication::proto::CopyReport& copy : shard.copies) {
+      if (!absl::c_linear_search(shard.plan.discarded_node_ids(), copy.holder().node_id())) continue;
+      TIDEMARK_ASSIGN_OR_RETURN(const bool is_export_damaged, are_only_exports_damaged(survey, options, copy));
+      if (is_export_damaged) shard_ids.insert(copy.shard_id());
+    }
+  }
+  if (shard_ids.empty()) return "";
+  return fmt::format(
+      "\nThe export of shards {} has damage that the node's own copy lacks. Export again, to another volume.",
+      fmt::join(shard_ids, ", "));
+}
+
 // Says what the operator has to do first, if anything.
 std::string find_obstacles(const ClusterSurvey& survey, const RecoveryOptions& options, const ShardSurvey& shards) {
   std::set<uint32_t> needed_ids;
@@ -258,7 +298,8 @@ absl::StatusOr<std::vector<Problem>> find_blocked_shards(const ClusterSurvey& su
     problem.summary +=
         "\nAfterwards NO NODE CAN BE ROLLED BACK; complete the upgrade with `tidemark upgrade finalize`.";
   }
-  const std::string obstacles = find_obstacles(survey, options, shards);
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string export_obstacle, find_damaged_exports(survey, options, shards));
+  const std::string obstacles = find_obstacles(survey, options, shards) + export_obstacle;
   problem.summary += obstacles;
   if (obstacles.empty()) {
     problem.apply_remedy = [&survey, options, shards] { return continue_shards(survey.client, options, shards); };

@@ -10,6 +10,7 @@
 #include "backup/backup_files.h"
 #include "backup/shard_file.h"
 #include "backup/shard_view.h"
+#include "backup/wall_offsets.h"
 #include "base/random_id.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
@@ -125,7 +126,12 @@ class Exporter {
     manifest_.set_backup_id(generate_nonzero_id<uint64_t>());
     manifest_.set_cluster_name(node_.get_record().cluster_name());
     manifest_.set_cluster_format(node_.get_record().active_format());
-    manifest_.set_start_time_micros(absl::ToUnixMicros(absl::Now()));
+    // The node's last epoch is the best estimate of the present one.
+    if (const backup::WallOffsets offsets = backup::list_wall_offsets(node_.get_record()); !offsets.empty()) {
+      manifest_.set_cluster_id(node_.get_record().cluster_id());
+      manifest_.set_wall_offset_micros(offsets.rbegin()->offset_micros());
+    }
+    manifest_.set_start_time_micros(absl::ToUnixMicros(absl::Now()) + manifest_.wall_offset_micros());
     return backup::write_manifest(options_.directory, manifest_);
   }
 
@@ -139,6 +145,7 @@ class Exporter {
     for (const CopyReport& copy : node_.get_copies()) {
       const auto shard_id = static_cast<ShardId>(copy.shard_id());
       TIDEMARK_ASSIGN_OR_RETURN(const bool has_damage, node_.accept_damage(shard_id));
+      if (has_damage) exported_.add_damaged_shard_ids(copy.shard_id());
       if (has_damage || copy.is_log_damaged()) damaged_ids.push_back(copy.shard_id());
       TIDEMARK_ASSIGN_OR_RETURN(server::CopyCatalog catalog, read_copy_catalog(node_.get_access(), shard_id));
       if (!catalog.are_stores_listed())
@@ -153,6 +160,15 @@ class Exporter {
       manifest_.add_warnings(
           fmt::format("the export LACKS ALL ROWS of {} shards that the node had not finished copying: {}",
                       incomplete_ids.size(), fmt::join(incomplete_ids, ", ")));
+    }
+    if (node_.get_log_end() == server::LogEnd::kTruncated) {
+      manifest_.add_warnings(
+          "the export LACKS THE LATEST WRITES that the node had synced: the end of its log was erased, or the "
+          "directory is an older copy");
+    } else if (node_.get_log_end() == server::LogEnd::kUnverified) {
+      manifest_.add_warnings(
+          "the node did not stop cleanly, and the exporting machine has no boot record of it, so an erased end of its "
+          "log cannot be ruled out");
     }
     return absl::OkStatus();
   }

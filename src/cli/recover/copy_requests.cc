@@ -71,6 +71,18 @@ absl::StatusOr<std::map<uint32_t, server::CopyCatalogs>> fetch_catalogs(const Cl
 
 bool forks_history(const RecoveryPlan& plan) { return plan.may_lack_writes() && !plan.holders().empty(); }
 
+absl::StatusOr<std::set<uint32_t>> scan_node_copies(const ClusterSurvey& survey, uint32_t node_id,
+                                                    server::CopyTasks tasks) {
+  std::set<uint32_t> unreadable_ids;
+  while (!tasks.tasks().empty()) {
+    TIDEMARK_ASSIGN_OR_RETURN(const auto replies,
+                              survey.post_to_members({node_id}, "/v1/node/scan-copies", server::encode_json(tasks)));
+    TIDEMARK_ASSIGN_OR_RETURN(tasks, server::decode_json<server::CopyTasks>(replies.front()));
+    unreadable_ids.insert(tasks.unreadable_shard_ids().begin(), tasks.unreadable_shard_ids().end());
+  }
+  return unreadable_ids;
+}
+
 absl::StatusOr<std::set<uint32_t>> scan_critical_copies(const ClusterSurvey& survey, const ShardPlans& plans) {
   std::map<uint32_t, server::CopyTasks> tasks_by_node;
   for (const RecoveryPlan& plan : plans) {
@@ -81,12 +93,8 @@ absl::StatusOr<std::set<uint32_t>> scan_critical_copies(const ClusterSurvey& sur
   }
   std::set<uint32_t> unreadable_ids;
   for (auto& [node_id, tasks] : tasks_by_node) {
-    while (!tasks.tasks().empty()) {
-      TIDEMARK_ASSIGN_OR_RETURN(const auto replies,
-                                survey.post_to_members({node_id}, "/v1/node/scan-copies", server::encode_json(tasks)));
-      TIDEMARK_ASSIGN_OR_RETURN(tasks, server::decode_json<server::CopyTasks>(replies.front()));
-      unreadable_ids.insert(tasks.unreadable_shard_ids().begin(), tasks.unreadable_shard_ids().end());
-    }
+    TIDEMARK_ASSIGN_OR_RETURN(std::set<uint32_t> shard_ids, scan_node_copies(survey, node_id, std::move(tasks)));
+    unreadable_ids.merge(shard_ids);
   }
   return unreadable_ids;
 }

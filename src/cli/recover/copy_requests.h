@@ -17,6 +17,10 @@ absl::StatusOr<std::map<uint32_t, server::CopyCatalogs>> fetch_catalogs(const Cl
 // Whether the plan continues a shard that may lack acknowledged writes.
 bool forks_history(const replication::proto::RecoveryPlan& plan);
 
+// Reads every record of the node's copies in `tasks`. Returns the unreadable shards.
+absl::StatusOr<std::set<uint32_t>> scan_node_copies(const ClusterSurvey& survey, uint32_t node_id,
+                                                    server::CopyTasks tasks);
+
 // Reads every record of each copy that its plan merges, or that would be the only one after its plan's deletion.
 // Returns the unreadable shards.
 absl::StatusOr<std::set<uint32_t>> scan_critical_copies(const ClusterSurvey& survey, const ShardPlans& plans);

@@ -12,6 +12,7 @@
 #include "lifecycle/directory_lock.h"
 #include "lifecycle/directory_survey.h"
 #include "lifecycle/renewed_disk_id.h"
+#include "server/disk_identity.h"
 
 namespace tidemark::server {
 namespace {
@@ -49,6 +50,18 @@ absl::StatusOr<cluster::ClusterRecord> read_record(const lifecycle::DirectoryLay
   return cluster::decode_record(bytes);
 }
 
+// `source_directory` is the node's own, whose stamps opening `log` has not replaced.
+LogEnd check_log_end(const std::string& source_directory, uint64_t cluster_id, uint64_t disk_id, const Log& log) {
+  const std::vector<DurableMark> marks = read_boot_marks(source_directory, cluster_id, disk_id);
+  if (!std::ranges::all_of(marks, [&](DurableMark mark) { return log.contains_mark(mark); })) return LogEnd::kTruncated;
+  const auto stamp = lifecycle::read_stamp(storage::get_posix_file_system(), source_directory + "/log");
+  if (!stamp.ok()) return LogEnd::kUnverified;
+  const auto [boot_id, position] = stamp->log_mark;
+  const bool is_end_stamped = !log.contains_mark({boot_id, position + 1});
+  return is_end_stamped || std::ranges::count(marks, boot_id, &DurableMark::boot_id) > 0 ? LogEnd::kComplete
+                                                                                         : LogEnd::kUnverified;
+}
+
 class ScratchNode final : public OfflineNode {
  public:
   ScratchNode() = default;
@@ -58,8 +71,8 @@ class ScratchNode final : public OfflineNode {
     if (loop_) loop_->stop_thread();
   }
 
-  absl::Status open_directory(const std::string& path, const lifecycle::DirectorySurvey& survey,
-                              RecordFetcher fetch_record) {
+  absl::Status open_directory(const std::string& source_directory, const std::string& path,
+                              const lifecycle::DirectorySurvey& survey, RecordFetcher fetch_record) {
     const lifecycle::DirectoryOwner& owner = *survey.owner;
     lifecycle::DirectoryLayout layout(storage::get_posix_file_system(), path);
     const auto stored_record = read_record(layout);
@@ -73,6 +86,9 @@ class ScratchNode final : public OfflineNode {
     options.row_store.on_failure = [](const absl::Status& /*failure*/) {};  // Every later read fails.
     const lifecycle::LoopBinding binding{*loop_, [this](Task task) { loop_->post_task(std::move(task)); }};
     TIDEMARK_ASSIGN_OR_RETURN(directory_, lifecycle::DataDirectory::open_directory(std::move(options), {binding}));
+    const Log& log = directory_->get_log(0);
+    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id, lifecycle::load_disk_id(*directory_, log.get_disk_id()));
+    log_end_ = check_log_end(source_directory, owner.cluster_id, disk_id, log);
     record_.set_cluster_id(owner.cluster_id);
     if (stored_record.ok()) record_ = *stored_record;
     std::optional<RegionIndex> region = find_region(owner.node_id);
@@ -82,7 +98,7 @@ class ScratchNode final : public OfflineNode {
         return absl::FailedPreconditionError("--admin and --data-directory belong to different clusters");
       region = find_region(owner.node_id);
     }
-    if (region) return replay_log(owner.node_id, *region);
+    if (region) return replay_log(owner.node_id, *region, disk_id);
     return absl::FailedPreconditionError(
         fmt::format("neither the cluster record nor a copy names the region of node {}", to_underlying(owner.node_id)));
   }
@@ -90,6 +106,7 @@ class ScratchNode final : public OfflineNode {
   [[nodiscard]] const cluster::ClusterRecord& get_record() const override { return record_; }
   [[nodiscard]] const std::vector<replication::proto::CopyReport>& get_copies() const override { return copies_; }
   [[nodiscard]] const std::vector<uint32_t>& get_incomplete_shard_ids() const override { return incomplete_ids_; }
+  [[nodiscard]] LogEnd get_log_end() const override { return log_end_; }
   CopyAccess get_access() override { return make_copy_access(*loop_, *host_, directory_->get_replica_store(0)); }
 
   absl::StatusOr<bool> accept_damage(ShardId shard_id) override {
@@ -119,9 +136,8 @@ class ScratchNode final : public OfflineNode {
     return std::nullopt;
   }
 
-  absl::Status replay_log(NodeId node_id, RegionIndex region) {
+  absl::Status replay_log(NodeId node_id, RegionIndex region, uint64_t disk_id) {
     Log& log = directory_->get_log(0);
-    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id, lifecycle::load_disk_id(*directory_, log.get_disk_id()));
     evidence_.emplace(boot_record_, /*directory_id=*/0, disk_id, log);
     const auto report_failure = [this](const std::string& reason) { replay_.set_value(absl::DataLossError(reason)); };
     // The replay of a complete copy does not depend on its assignment.
@@ -166,6 +182,7 @@ class ScratchNode final : public OfflineNode {
   std::unique_ptr<net::EventLoop> loop_;
   std::unique_ptr<lifecycle::DataDirectory> directory_;
   cluster::ClusterRecord record_;
+  LogEnd log_end_ = LogEnd::kUnverified;
   Isolation isolation_;
   replication::BootRecord boot_record_;
   std::optional<replication::DiskEvidence> evidence_;
@@ -189,7 +206,7 @@ absl::StatusOr<std::unique_ptr<OfflineNode>> OfflineNode::open_node(const std::s
     return absl::FailedPreconditionError(fmt::format("{} holds no data of a node", data_directory));
   TIDEMARK_RETURN_IF_ERROR(copy_directory(data_directory, scratch_directory));
   auto node = std::make_unique<ScratchNode>();
-  TIDEMARK_RETURN_IF_ERROR(node->open_directory(scratch_directory, survey, fetch_record));
+  TIDEMARK_RETURN_IF_ERROR(node->open_directory(data_directory, scratch_directory, survey, fetch_record));
   return node;
 }
 

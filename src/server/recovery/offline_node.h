@@ -13,6 +13,13 @@
 
 namespace tidemark::server {
 
+// In the directory alone, an erased end of the log looks like an earlier crash.
+enum class LogEnd : uint8_t {
+  kComplete,    // The node stopped cleanly, or its boot record names no later position.
+  kTruncated,   // A boot record names a position that the log lacks.
+  kUnverified,  // The node crashed, and this machine has no boot record of that process.
+};
+
 // The methods block.
 class OfflineNode {
  public:
@@ -34,6 +41,7 @@ class OfflineNode {
   [[nodiscard]] virtual const std::vector<replication::proto::CopyReport>& get_copies() const = 0;
   // The other shards that its cluster record assigns to it.
   [[nodiscard]] virtual const std::vector<uint32_t>& get_incomplete_shard_ids() const = 0;
+  [[nodiscard]] virtual LogEnd get_log_end() const = 0;
   virtual CopyAccess get_access() = 0;
 
   // Reads the whole copy, and makes what remains of its damaged ranges readable. Returns whether it had any.

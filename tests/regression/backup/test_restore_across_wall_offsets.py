@@ -10,9 +10,10 @@ from unittest import mock
 
 import pytest
 
-from support.cluster import REPLICATION, LocalCluster, open_cluster
+from support.cluster import REPLICATION, LocalCluster, open_cluster, run_tidemark
 from support.exports import export_node
 from support.promises import check_promise, mark_open_bug
+from support.releases import OLD_FORMAT, finalize_upgrade, get_old_binary
 from support.rows import read_rows
 from support.waiting import wait_until
 from support.wall_clock import WallClock
@@ -24,13 +25,13 @@ TOLERANCE_SECONDS = 300
 
 @pytest.fixture(scope="module")
 def copy_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """Contains `backup` and `export`, which are copies of one source."""
+    """Contains `backup`, `export` and the previous release's `old_backup`, which are copies of one source."""
     tmp_path = tmp_path_factory.mktemp("wall_offsets")
     wall_clock = WallClock(tmp_path)
     wall_clock.set_offset(-STEP_SECONDS)
     with open_cluster(tmp_path / "source") as source:
         with mock.patch.dict(os.environ, wall_clock.make_environment()):
-            source.start(loop_count=1, memory_mib=256)
+            source.start(loop_count=1, memory_mib=256, config={"cluster.initial_format": OLD_FORMAT})
         wall_clock.set_offset(0)
         directories = (tmp_path / f"probe-{index}" for index in itertools.count())
 
@@ -46,14 +47,18 @@ def copy_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
         )
         session.execute(f"INSERT INTO shop.carts (k, c, v, m) VALUES (1, 2, 3, {{4: 5}}) USING TTL {TTL_SECONDS}")
         session.execute("UPDATE shop.carts SET s = 6 WHERE k = 1")
+        old_arguments = ("--admin", source.nodes[0].admin_url, "--dir", tmp_path / "old_backup", "--keyspace", "shop")
+        run_tidemark("backup", *old_arguments, binary=get_old_binary())
+        finalize_upgrade(source)
         source.run_admin("backup", "--dir", tmp_path / "backup", "--keyspace", "shop")
         assert read_rows(session, "SELECT v, s FROM shop.carts") == [(3, 6)]
         export_node(source, 0, tmp_path / "export")
     return tmp_path
 
 
-def test_restored_values_keep_their_ttls(copy_directory: Path, cluster: LocalCluster) -> None:
-    cluster.run_admin("restore", "--dir", copy_directory / "backup")
+@pytest.mark.parametrize("name", ["backup", "export"])
+def test_restored_values_keep_their_ttls(copy_directory: Path, cluster: LocalCluster, name: str) -> None:
+    cluster.run_admin("restore", "--dir", copy_directory / name, "--keyspace", "shop")
     session = cluster.connect_node(0)
     assert read_rows(session, "SELECT c, v, m[4], s, ttl(s) FROM shop.carts") == [(2, 3, 5, 6, None)]
     [(ttl_seconds,)] = read_rows(session, "SELECT ttl(v) FROM shop.carts")
@@ -61,8 +66,8 @@ def test_restored_values_keep_their_ttls(copy_directory: Path, cluster: LocalClu
 
 
 @mark_open_bug("K1324")
-def test_exported_values_keep_their_ttls(copy_directory: Path, cluster: LocalCluster) -> None:
-    cluster.run_admin("restore", "--dir", copy_directory / "export", "--keyspace", "shop")
+def test_values_of_an_old_backup_keep_their_ttls(copy_directory: Path, cluster: LocalCluster) -> None:
+    cluster.run_admin("restore", "--dir", copy_directory / "old_backup")
     session = cluster.connect_node(0)
     assert read_rows(session, "SELECT s FROM shop.carts") == [(6,)]
     check_promise(read_rows(session, "SELECT v FROM shop.carts"), [(3,)], "the value whose TTL has not ended")

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from support.cluster import LocalCluster, run_tidemark
 from support.exports import export_and_discard, export_node, list_exported_keys, list_frozen_nodes, restore_export
-from support.file_damage import flip_byte
+from support.file_damage import TABLE_FILES, VALUE_BYTES, find_rows, flip_byte
 from support.forked_histories import CREATE_ORDERS, INSERT_ORDER, fork_histories, run_sequentially
 from support.item_table import make_delete, make_insert, run_statement, start_item_cluster
 from support.promises import check_promise
@@ -18,6 +18,7 @@ from support.recovery_accidents import (
     stop_lagging_node,
     try_recover,
 )
+from support.row_writer import make_value
 from support.stamped_statements import CREATE_KEYSPACE
 
 
@@ -81,6 +82,32 @@ def test_only_intact_and_current_export_permits_discard(new_cluster: LocalCluste
     check_promise(set(list_frozen_nodes(cluster)), {cluster.nodes[1].node_id}, "the nodes with frozen copies")
     export_and_discard(cluster, 1, tmp_path / "export")
     check_promise(list_exported_keys(cluster, tmp_path / "export", "lost"), {1}, "the exported keys")
+
+
+def test_export_with_damage_of_its_own_permits_no_discard(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    """K1740. A damaged image of the node's intact disk stands for the export's temporary copy."""
+    cluster, image_directory = new_cluster, tmp_path / "image"
+    start_item_cluster(cluster)
+    insert = "INSERT INTO app.blobs (id, number, value) VALUES (1, {}, 0x{})"
+    inserts = [insert.format(number, make_value(number, VALUE_BYTES).hex()) for number in range(100)]
+    creation = "CREATE TABLE app.blobs (id int, number int, value blob, PRIMARY KEY (id, number))"
+    fork_histories(cluster, common=[], lost=[creation, *inserts], later=[])
+    start_returning_node(cluster)
+    cluster.run_admin("compact", index=1)
+    cluster.kill_nodes(1)
+    cluster.copy_disk(1, image_directory)
+    flip_byte(*find_rows(image_directory, TABLE_FILES, 50)[-1])
+    result = run_tidemark("recover", "--export", tmp_path / "partial", "--data-directory", image_directory)
+    assert "are damaged" in result.stderr
+    cluster.restart_nodes(1, wait=False)
+
+    result = try_recover(cluster, "--discard-exported", str(tmp_path / "partial"))
+
+    is_refused = "has damage that the node's own copy lacks" in result.stdout + result.stderr
+    check_promise((result.returncode, is_refused), (1, True), "the refusal of the damaged export")
+    export_and_discard(cluster, 1, tmp_path / "export")
+    rows = run_statement(cluster, 0, f"SELECT number FROM {restore_export(cluster, tmp_path / 'export')}.blobs")
+    check_promise(len(rows), len(inserts), "the restored rows")
 
 
 def test_two_returning_copies_are_both_exported(new_cluster: LocalCluster, tmp_path: Path) -> None:

@@ -6,7 +6,7 @@ from support.backups import run_transfer
 from support.cluster import LocalCluster
 from support.exports import export_node
 from support.item_table import start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import insert_items
 from support.waiting import wait_until
 
@@ -32,15 +32,32 @@ def test_export_and_its_restore_name_the_missing_shards(new_cluster: LocalCluste
         assert any("LACKS ALL ROWS of 128 shards" in warning for warning in report["warnings"]), report["warnings"]
 
 
-@mark_open_bug("K1623")
+def remove_boot_records(cluster_id: str) -> None:
+    """As a reboot of the cluster's machine does."""
+    paths = list(Path("/dev/shm").glob(f"tidemark-boot1-*-{cluster_id}-*"))
+    assert paths
+    for path in paths:
+        path.unlink()
+
+
 def test_export_reports_erased_end_of_log(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster, row_count = new_cluster, 100
     start_item_cluster(cluster)
+    cluster_id = cluster.read_cluster_status()["cluster_id"]
     insert_items(cluster, 2, range(row_count), "erased-value")
     cluster.kill_nodes(2)
+    intact_report = export_node(cluster, 2, tmp_path / "intact")
+    assert (intact_report["row_count"], intact_report.get("warnings", [])) == (row_count, [])
     segments = sorted((cluster.nodes[2].data_directory / "log").glob("segment-0*"))
     path = [segment for segment in segments if b"erased-value" in segment.read_bytes()][-1]
     contents = path.read_bytes()
     path.write_bytes(contents[: contents.index(b"erased-value")].ljust(len(contents), b"\0"))
-    report = export_node(cluster, 2, tmp_path / "export")
-    check_promise(report["row_count"] == row_count or bool(report["warnings"]), True, "EXPORT.1: all rows or a warning")
+    warnings = export_node(cluster, 2, tmp_path / "export").get("warnings")
+    check_promise("LACKS THE LATEST WRITES" in str(warnings), True, "EXPORT.1: the warning with a boot record")
+
+    cluster.drain_nodes(1)
+    wait_until(lambda: cluster.read_status()[1].pid is None, "node 1 exits")
+    remove_boot_records(cluster_id)
+    warnings = export_node(cluster, 2, tmp_path / "rebooted").get("warnings")
+    check_promise("cannot be ruled out" in str(warnings), True, "EXPORT.1: the warning without a boot record")
+    check_promise(export_node(cluster, 1, tmp_path / "stopped").get("warnings", []), [], "the warnings after SIGTERM")
