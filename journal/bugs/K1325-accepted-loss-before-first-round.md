@@ -16,9 +16,14 @@ A new series has no `recovery_sum` to compare. A node of release 0.6 writes no l
 
 The first round of a series reports a gap if a loss row is newer than the series' start. The reply's field is optional, and the command warns and names the manual step if it is absent.
 
+A recovery number has no time, and a gap for every nonzero number would fail each new keyspace of a cluster that was ever recovered. So the plan of a recovery that may lose writes now has a dated row,
+which each kept copy logs atomically with its new generation. A first round reads it in the recovered shards, and reports a gap unless the keyspace was created over 0.5 s later.
+The last round's `recovery_sum` in the label was rejected: a new archive has none, and it would also fail the keyspaces created after the recovery.
+
 ## What remains
 
-A `tidemark recover` between a keyspace's creation and its first round still leaves no gap, so a restore lacks the writes that the recovery lost. A recovery number has no time, and a gap for every nonzero number
-would fail the first round of each new keyspace in a cluster that was ever recovered. Proposed fix: store the last round's `recovery_sum` in the label, and copy it to new series; and record the time of a recovery for a new archive.
+Release 0.6 records neither an accepted loss nor the time of a recovery. If no node has a clock, the row has the latest closed timestamp, which may precede a keyspace's creation.
 
-A node of release 0.6 cannot record a loss.
+## Cost
+
+As after a later round, the times between the creation and the next base copy cannot be restored, also if the recovery lost nothing.

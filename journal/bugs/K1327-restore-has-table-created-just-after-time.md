@@ -12,7 +12,11 @@ An operator noted the time and then ran `CREATE TABLE`. The restore to that time
 
 Since K1181, the cut is half a version lead after the time. `edit_new_table` dates a generation by the clock reading, without the lead.
 
-## Proposed fix
+## Fix
 
-Store the lead in `WallOffset`, and omit a table that was created within half a lead before the cut, unless the history has a write to it up to the cut.
-Without that condition, drift could omit a table with acknowledged writes, which is worse than an additional empty table. No fix was attempted.
+`WallOffset` stores the half lead, and the restore omits a table that was created within it before the cut, unless the history has a write to it up to the cut.
+Without that condition, drift could omit a table with acknowledged writes. Dating the generation with the lead was rejected, because that time also orders writes.
+
+## Cost
+
+If the servers' clocks are ahead by more than a `CREATE TABLE` takes, an empty table that was acknowledged just before the time is omitted.

@@ -37,6 +37,7 @@ WallOffsets list_wall_offsets(const cluster::ClusterRecord& record) {
     // A version is a whole lead after its write's start, and can equal its acknowledgement. Half a lead tolerates
     // the drift that an epoch does not follow, in both directions.
     offset.set_offset_micros(epoch.wall_offset_micros() + epoch.lead_micros() / 2);
+    offset.set_half_lead_micros(epoch.lead_micros() / 2);
     if (index > 0) {
       mark_ambiguous_times(offsets[index - 1].offset_micros(), epoch.previous_end_micros(), kMaxEpochDelayMicros,
                            offset);
@@ -85,13 +86,13 @@ std::vector<ClockMicros> list_cluster_times(const WallOffsets& offsets, ClockMic
   return times;
 }
 
-int64_t find_wall_offset(const WallOffsets& offsets, ClockMicros cluster_micros) {
+const WallOffset& find_offset_entry(const WallOffsets& offsets, ClockMicros cluster_micros) {
   for (int index = offsets.size() - 1; index > 0; --index) {
     const int64_t previous_end_micros = offsets[index].ambiguous_end_micros() + offsets[index - 1].offset_micros();
     if (static_cast<int64_t>(cluster_micros) >= std::min(get_cluster_start(offsets[index]), previous_end_micros))
-      return offsets[index].offset_micros();
+      return offsets[index];
   }
-  return offsets.empty() ? 0 : offsets[0].offset_micros();
+  return offsets.empty() ? WallOffset::default_instance() : offsets[0];
 }
 
 }  // namespace tidemark::backup

@@ -22,8 +22,13 @@ void record_wall_offsets(const WallOffsets& latest, ClockMicros end_micros, Seri
 // Returns the cluster times that `wall_micros` may denote: several if the wall clocks stepped around that time.
 std::vector<ClockMicros> list_cluster_times(const WallOffsets& offsets, ClockMicros wall_micros);
 
+// Returns the element that applies to `cluster_micros`.
+const WallOffset& find_offset_entry(const WallOffsets& offsets, ClockMicros cluster_micros);
+
 // Returns the cluster time minus the wall clock time, plus half the version lead.
-int64_t find_wall_offset(const WallOffsets& offsets, ClockMicros cluster_micros);
+inline int64_t find_wall_offset(const WallOffsets& offsets, ClockMicros cluster_micros) {
+  return find_offset_entry(offsets, cluster_micros).offset_micros();
+}
 
 inline ClockMicros convert_to_wall_time(const WallOffsets& offsets, ClockMicros cluster_micros) {
   return cluster_micros - find_wall_offset(offsets, cluster_micros);

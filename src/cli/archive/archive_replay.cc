@@ -199,6 +199,11 @@ class Replay {
     return scratch_.get_failure();
   }
 
+  // After write_rows: whether the replayed history has a mutation of the store.
+  [[nodiscard]] bool is_store_written(const StoreName& store_name) const {
+    return written_stores_.contains(store_name);
+  }
+
  private:
   absl::Status load_base_object(size_t index) {
     TIDEMARK_ASSIGN_OR_RETURN(const auto object, archive_.read_object(get_base_object_name(series_, base_, index)));
@@ -221,6 +226,7 @@ class Replay {
       if (!header || !is_well_formed_mutation(item.data()))
         return absl::DataLossError(fmt::format("{} has a mutation that this release cannot read", segment.name()));
       if (header->version.clock_micros > options_.time_micros || !stores_.contains(header->store_name)) continue;
+      written_stores_.insert(header->store_name);
       if (may_undo_purged_delete(*header, item.data())) {
         const auto shard_id = static_cast<ShardId>(item.shard());
         TIDEMARK_RETURN_IF_ERROR(scratch_.import_chunk(shard_id, encode_later_cells(shard_id, *header, item.data())));
@@ -269,7 +275,22 @@ class Replay {
   const backup::StoreSelection stores_;
   ScratchStore scratch_;
   ClockMicros complete_micros_ = 0;
+  std::set<StoreName> written_stores_;
 };
+
+// The cut is half a version lead after the wall clock time, but a CREATE is dated by a clock reading. Removes the
+// tables that were created in between, unless drift has put one of their writes before the cut.
+void remove_later_tables(const Series& series, ClockMicros cut_micros, const Replay& replay, backup::Schema& schema) {
+  const ClockMicros clock_micros =
+      std::max(cut_micros - backup::find_offset_entry(series.wall_offsets(), cut_micros).half_lead_micros(),
+               find_base_copy(series, cut_micros)->end_micros());
+  const auto is_later = [&](const catalog::TableDescriptor& table) {
+    return catalog::find_generation_start(table).value_or(0) > clock_micros &&
+           !table.generation_start().is_truncation() && !replay.is_store_written(catalog::get_store_name(table));
+  };
+  auto& tables = *schema.mutable_tables();
+  tables.erase(std::remove_if(tables.begin(), tables.end(), is_later), tables.end());
+}
 
 }  // namespace
 
@@ -299,7 +320,11 @@ absl::Status replay_archive(ReplayOptions options, const std::string& output_dir
   manifest.set_backup_id(series.series_id() ^ options.time_micros);
   manifest.set_start_time_micros(options.time_micros);
   manifest.set_keyspace_name(options.keyspace_name);
-  TIDEMARK_RETURN_IF_ERROR(Replay(options, archive, series, manifest.schema()).write_rows(output_directory, manifest));
+  {
+    Replay replay(options, archive, series, manifest.schema());
+    TIDEMARK_RETURN_IF_ERROR(replay.write_rows(output_directory, manifest));
+    if (!options.is_cluster_time) remove_later_tables(series, options.time_micros, replay, *manifest.mutable_schema());
+  }
   TIDEMARK_RETURN_IF_ERROR(storage::get_posix_file_system().remove_entry(output_directory + "/store"));
   return backup::write_manifest(output_directory, manifest);
 }

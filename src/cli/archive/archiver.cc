@@ -65,12 +65,19 @@ bool may_have_expired(const Round& round, ClockMicros version_micros, uint32_t r
   return version_micros + retention_seconds * kMicrosPerSecond <= round.fetched.clock_micros + kClockErrorMicros;
 }
 
+// Whether the cluster may have lost history that the first round of `series` needs.
+bool has_lost_initial_history(const Round& round, const Series& series) {
+  // Only a series from the creation has a base copy by then, and needs earlier history.
+  if (series.base_copies().empty()) return false;
+  const ClockMicros creation_micros = series.base_copies(0).end_micros();
+  return round.fetched.last_loss_micros >= series.fetched_micros() ||
+         round.fetched.last_recovery_micros + kClockErrorMicros >= creation_micros;
+}
+
 // Returns why the fetched history may be incomplete, or an empty string.
 std::string find_gap(const Round& round, const Series& series) {
-  // Without a recovery_sum, only a series from the creation has a base copy and needs earlier history.
-  if (series.has_recovery_sum()
-          ? series.recovery_sum() != round.fetched.recovery_sum
-          : !series.base_copies().empty() && round.fetched.last_loss_micros >= series.fetched_micros())
+  if (series.has_recovery_sum() ? series.recovery_sum() != round.fetched.recovery_sum
+                                : has_lost_initial_history(round, series))
     return "`repair --accept-loss` or `tidemark recover` has changed the cluster";
   if (may_have_expired(round, series.fetched_micros(), series.keyspace().options().history_retention_seconds()))
     return "its history expired before it was archived";

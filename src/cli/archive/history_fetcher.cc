@@ -26,9 +26,9 @@ RecordScan make_history_scan(ShardId shard_id, ClockMicros start_micros, ClockMi
           end_micros};
 }
 
-RecordScan make_loss_scan(ShardId shard_id, ClockMicros min_closed_micros) {
+RecordScan make_loss_scan(ShardId shard_id, std::string_view partition_key, ClockMicros min_closed_micros) {
   std::string prefix;
-  storage::append_partition_prefix(prefix, shard_id, kHistoryStore, kHistoryLossPartitionKey);
+  storage::append_partition_prefix(prefix, shard_id, kHistoryStore, partition_key);
   return {shard_id, {storage::get_row_range(prefix, "", std::string(1, '\0'))}, min_closed_micros};
 }
 
@@ -47,6 +47,7 @@ class HistoryFetcher {
       target.start_key = make_history_bound(series.fetched_micros() + 1);
       target.writer = std::make_unique<ObjectWriter>(store, get_name, series.segment_count(), series.fetched_micros());
       result_.histories[keyspace_id];
+      has_new_series_ |= !series.has_recovery_sum();
       start_micros_ = std::min<ClockMicros>(start_micros_, series.fetched_micros());
     }
   }
@@ -56,7 +57,8 @@ class HistoryFetcher {
       return fetch_shard(static_cast<ShardId>(index));
     }));
     for (const ShardId shard_id : kHistoryLossShards)
-      TIDEMARK_RETURN_IF_ERROR(add_records(shard_id, make_loss_scan(shard_id, end_micros_)).status());
+      TIDEMARK_RETURN_IF_ERROR(
+          add_records(shard_id, make_loss_scan(shard_id, kHistoryLossPartitionKey, end_micros_)).status());
     TIDEMARK_ASSIGN_OR_RETURN(result_.clock_micros, source_.read_clock());
     std::vector<uint64_t> keyspace_ids;
     for (const auto& [keyspace_id, target] : targets_) keyspace_ids.push_back(keyspace_id);
@@ -92,6 +94,10 @@ class HistoryFetcher {
   absl::Status fetch_shard(ShardId shard_id) {
     TIDEMARK_ASSIGN_OR_RETURN(const uint64_t recovery_number,
                               add_records(shard_id, make_history_scan(shard_id, start_micros_, end_micros_)));
+    if (has_new_series_ && recovery_number != 0) {
+      TIDEMARK_RETURN_IF_ERROR(
+          add_records(shard_id, make_loss_scan(shard_id, kHistoryRecoveryPartitionKey, end_micros_)).status());
+    }
     const MutexLock lock(mutex_);
     result_.recovery_sum += recovery_number;
     return absl::OkStatus();
@@ -113,12 +119,14 @@ class HistoryFetcher {
 
   absl::Status add_record(ShardId shard_id, const storage::ChunkRecord& record) {
     if (record.parsed_key.store_name != kHistoryStore) return absl::OkStatus();
-    if (record.parsed_key.partition_key == kHistoryLossPartitionKey) {
+    const bool is_loss = record.parsed_key.partition_key == kHistoryLossPartitionKey;
+    if (is_loss || record.parsed_key.partition_key == kHistoryRecoveryPartitionKey) {
       Cell cell;
       const MutexLock lock(mutex_);
       if (!RecordReader(record.record).read_cell(cell)) return absl::OkStatus();
-      result_.recovery_sum += cell.version.clock_micros;
-      result_.last_loss_micros = std::max(result_.last_loss_micros, cell.version.clock_micros);
+      if (is_loss) result_.recovery_sum += cell.version.clock_micros;
+      ClockMicros& last_micros = is_loss ? result_.last_loss_micros : result_.last_recovery_micros;
+      last_micros = std::max(last_micros, cell.version.clock_micros);
       return absl::OkStatus();
     }
     const std::optional<HistoryEntry> entry = read_history_entry(record.record);
@@ -148,6 +156,7 @@ class HistoryFetcher {
   ClockMicros start_micros_;
   const ClockMicros end_micros_;
   const size_t segment_bytes_;
+  bool has_new_series_ = false;
   std::map<uint64_t, Target> targets_;
   Mutex mutex_;
   FetchResult result_;

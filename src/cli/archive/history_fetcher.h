@@ -22,7 +22,9 @@ struct FetchResult {
   std::map<uint64_t, catalog::KeyspaceDescriptor> dropped_keyspaces;  // Those without a series, by id.
   uint64_t recovery_sum = 0;
   ClockMicros last_loss_micros = 0;  // Of the latest `repair --accept-loss` of history.
-  ClockMicros clock_micros = 0;      // After the last read.
+  // Of the latest `recover` that may have lost writes. Read only for the first round of a series.
+  ClockMicros last_recovery_micros = 0;
+  ClockMicros clock_micros = 0;  // After the last read.
 };
 
 // Makes the closed timestamps of all shards pass the present, which is at least `end_micros`.

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/status_macros.h"
+#include "model/history_loss.h"
 #include "replication/recovery_planner.h"
 #include "server/recovery/catalog_plan.h"
 #include "server/recovery/fork_check.h"
@@ -136,11 +137,28 @@ class ClusterPlanner {
     return reasons;
   }
 
+  // Returns the cluster time, or without a clock on any node, the latest closed timestamp.
+  [[nodiscard]] ClockMicros estimate_cluster_time() const {
+    ClockMicros clock_micros = 0;
+    ClockMicros closed_micros = 0;
+    for (const auto& [shard_id, shard] : shards_) {
+      for (const replication::proto::CopyReport& copy : shard.copies) {
+        clock_micros = std::max(clock_micros, copy.clock_micros());
+        closed_micros = std::max(closed_micros, copy.closed_micros());
+      }
+    }
+    return clock_micros != 0 ? clock_micros : closed_micros;
+  }
+
   ClusterPlan complete_plans(DividedCatalogs& divided) {
     ClusterPlan result;
+    const ClockMicros now_micros = estimate_cluster_time();
     for (auto& [shard_id, plan] : plans_) {
-      if (plan.fork_count() != 0)
+      if (plan.fork_count() != 0) {
         continue_catalog(divided.surviving, divided.returning_by_shard[shard_id], plan, result.notes);
+        if (plan.may_lack_writes() && now_micros != 0)
+          plan.add_mutations(make_history_loss_mutation(now_micros, kHistoryRecoveryPartitionKey));
+      }
       result.plans.push_back(std::move(plan));
     }
     return result;

@@ -102,6 +102,12 @@ class FakeCluster final : public ArchiveSource, public replication::ShardClient 
 
   void accept_loss() { store_.apply_mutation(kHistoryLossShards[0], make_history_loss_mutation(++now_micros)); }
 
+  // Only one shard may have lost writes.
+  void recover_shards() {
+    ++recovery_number;
+    store_.apply_mutation(ShardId{7}, make_history_loss_mutation(++now_micros, kHistoryRecoveryPartitionKey));
+  }
+
   // The cells of an insert with `cell_micros` have that version.
   void write_row(const std::string& key, bool is_delete = false, ClockMicros cell_micros = 0) {
     MutationBuilder builder(catalog::get_store_name(schema.tables(0)), key);
@@ -531,6 +537,15 @@ TEST_F(ArchiverTest, AcceptedLossBeforeTheCreationIsNoGap) {
   EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
 }
 
+TEST_F(ArchiverTest, RecoveryBeforeTheCreationIsNoGap) {
+  cluster_.recover_shards();
+  cluster_.now_micros += kSecond;
+  cluster_.schema.mutable_keyspaces(0)->mutable_statement_times()->set_creation_micros(cluster_.now_micros);
+  const ClockMicros time_micros = write_row("a");
+  for (int index = 0; index < 2; ++index) EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
+  EXPECT_EQ(restore_keys(time_micros).value(), Keys({"a"}));
+}
+
 // The parameter is whether the keyspace's first round precedes the recovery.
 class RecoveryGapTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
 
@@ -541,10 +556,9 @@ TEST_P(RecoveryGapTest, RecoveryAfterTheCreationIsAGap) {
   cluster_.schema.mutable_keyspaces(0)->mutable_statement_times()->set_creation_micros(cluster_.now_micros);
   if (GetParam()) run_rounds(1);
   write_row("a");
-  ++cluster_.recovery_number;
-  const bool has_gap = !run_rounds(1).gaps.empty();
-  if (!GetParam()) return test::expect_open_bug("K1325", has_gap);
-  EXPECT_TRUE(has_gap);
+  cluster_.recover_shards();
+  EXPECT_THAT(run_rounds(1).gaps, ElementsAre(HasSubstr("`tidemark recover`")));
+  EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(EarlierRound, RecoveryGapTest, testing::Bool());
@@ -829,8 +843,29 @@ TEST_F(ArchiverTest, TableCreatedJustAfterTheTimeIsAbsent) {
   run_rounds(1);
   ASSERT_EQ(get_refusal(creation_micros - kLeadMicros), "no table");
   ASSERT_THAT(restore_keys(creation_micros + kLeadMicros).value(), IsEmpty());
-  test::expect_open_bug("K1327", get_refusal(creation_micros - 5'000) == "no table");
+  EXPECT_EQ(get_refusal(creation_micros - 5'000), "no table");
+  EXPECT_THAT(restore_keys(creation_micros).value(), IsEmpty());
 }
+
+// K1327. The parameter is whether the generation follows a truncation, instead of having a write before the cut.
+class GenerationBeforeTheCutTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(GenerationBeforeTheCutTest, TableIsRestored) {
+  cluster_.record.mutable_timestamp_schedule()->mutable_epochs(0)->set_lead_micros(30'000);
+  const ClockMicros start_micros = cluster_.now_micros += kSecond;
+  auto& generation_start = *cluster_.schema.mutable_tables(0)->mutable_generation_start();
+  generation_start.set_generation(1);
+  generation_start.set_clock_micros(start_micros);
+  generation_start.set_is_truncation(GetParam());
+  if (!GetParam()) write_row("a");
+  cluster_.now_micros += kSecond;
+  run_rounds(1);
+  const absl::StatusOr<Keys> keys = restore_keys(start_micros - 5'000);
+  ASSERT_TRUE(keys.ok()) << keys.status();
+  EXPECT_EQ(*keys, GetParam() ? Keys() : Keys({"a"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Truncation, GenerationBeforeTheCutTest, testing::Bool());
 
 // K951.
 TEST_F(ArchiverTest, TimesOfForgottenEpochsAreRefused) {
