@@ -178,14 +178,36 @@ class Roll {
     return restart_with_command(options_.command, nodes, options_.release, timeout_);
   }
 
+  // Returns Unavailable while a running node still exchanges peer messages with `node`.
+  [[nodiscard]] absl::Status check_peer_links_are_down(const NodeStatus& node) const {
+    std::vector<std::string> addresses;
+    for (const NodeStatus& other : status_.nodes()) {
+      if (other.state() != server::kDownState) addresses.push_back(other.admin_address());
+    }
+    const auto is_live_link = [&](const server::LinkReport& link) {
+      return link.node_id() == node.node_id() && !link.is_down() && link.round_trip_micros() != 0;
+    };
+    for (const auto& body : client_.fetch_from_nodes(addresses, "/v1/node", kProbeTimeout)) {
+      const auto report = server::decode_json<server::NodeReport>(body);
+      if (report.ok() && absl::c_any_of(report->links(), is_live_link) &&
+          !absl::c_linear_search(report->silent_node_ids(), node.node_id())) {
+        return absl::UnavailableError(
+            fmt::format("node {} has a peer connection with node {}, but its admin address {} refuses connections",
+                        node.node_id(), report->node_id(), node.admin_address()));
+      }
+    }
+    return absl::OkStatus();
+  }
+
   // A firewall refuses connections too, and the nodes behind it may be the majority. So one down node of a region must
-  // have no CQL listener either, and must answer after its restart, before any other follows.
+  // have no CQL listener and no peer connection either, and must answer after its restart, before any other follows.
   absl::Status test_down_node(const NodeStatus& node) {
     if (accepts_clients(node)) {
       return absl::FailedPreconditionError(
           fmt::format("node {} accepts clients at {}, but its admin address {} refuses connections", node.node_id(),
                       node.cql_address(), node.admin_address()));
     }
+    TIDEMARK_RETURN_IF_ERROR(retry_with_progress(timeout_, [&] { return check_peer_links_are_down(node); }));
     TIDEMARK_RETURN_IF_ERROR(restart_nodes({node}));
     return retry_with_progress(timeout_, [&] {
       return client_.fetch_from_nodes({node.admin_address()}, "/health", kProbeTimeout).front().status();

@@ -1,5 +1,6 @@
 """Rolls and finalizations whose admin requests do not reach every node."""
 
+import json
 import subprocess
 from contextlib import suppress
 
@@ -55,12 +56,28 @@ def test_roll_does_not_restart_serving_nodes_whose_admin_ports_are_rejected(new_
         assert "accepts clients" in report["stop_reason"]
 
 
-@mark_open_bug("L35")
-def test_roll_does_not_restart_serving_nodes_whose_ports_are_all_rejected(new_cluster: LocalCluster) -> None:
+def test_roll_does_not_restart_serving_nodes_that_only_peers_reach(new_cluster: LocalCluster) -> None:
+    """L35."""
     cluster = new_cluster
     with start_relayed_cluster(cluster, 3, rejects_cql=True) as relay:
         relay.refuse_connections(1)
         relay.refuse_connections(2)
+        report = run_roll(cluster, NEW_RELEASE, "--timeout=10")
+        check_promise(report["batches"], [], "the restarted nodes")
+        assert "has a peer connection" in report["stop_reason"]
+
+
+@mark_open_bug("L35")
+def test_roll_does_not_restart_serving_nodes_whose_ports_are_all_rejected(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    with start_relayed_cluster(cluster, 3, rejects_cql=True) as relay:
+        cluster.partition_nodes(0)
+        relay.refuse_connections(1)
+        relay.refuse_connections(2)
+        wait_until(
+            lambda: len(json.loads(cluster.fetch_admin_page("/v1/node", 0))["silent_node_ids"]) == 2,
+            "node 0 takes both peers for silent",
+        )
         batches = run_roll(cluster, NEW_RELEASE, "--timeout=10")["batches"]
         assert sum(map(len, batches)) <= 1
         check_promise(batches, [], "the restarted nodes")
