@@ -100,15 +100,26 @@ std::optional<uint32_t> select_shard(const std::vector<ShardAssignment>& assignm
   return best ? std::optional(best->second) : std::nullopt;
 }
 
-// Shards are hash ranges of similar size.
-double estimate_replica_bytes(const ClusterRecord& record, const std::map<NodeId, DiskUsage>& disk_usages) {
+// Returns the mean size of a replica, by the node that holds it. Shards are hash ranges of similar size, so the
+// cluster's mean stands for a node that reports less or nothing. Large partitions raise the mean of their nodes.
+std::map<NodeId, double> estimate_replica_bytes(const ClusterRecord& record,
+                                                const std::map<NodeId, DiskUsage>& disk_usages) {
+  std::map<NodeId, double> replica_counts;
+  for (const ShardAssignment& assignment : list_assignments(record)) {
+    for (const NodeId node_id : assignment.placement) ++replica_counts[node_id];
+  }
   double store_bytes = 0;
   double replica_count = 0;
-  for (const auto& [node_id, usage] : disk_usages) store_bytes += usage.store_bytes;
-  for (const ShardAssignment& assignment : list_assignments(record)) {
-    for (const NodeId node_id : assignment.placement) replica_count += disk_usages.contains(node_id) ? 1 : 0;
+  for (const auto& [node_id, usage] : disk_usages) {
+    store_bytes += usage.store_bytes;
+    replica_count += replica_counts.contains(node_id) ? replica_counts.at(node_id) : 0;
   }
-  return store_bytes / std::max(1.0, replica_count);
+  std::map<NodeId, double> replica_bytes;
+  for (const auto& [node_id, own_count] : replica_counts) {
+    const double own_bytes = disk_usages.contains(node_id) ? disk_usages.at(node_id).store_bytes : 0;
+    replica_bytes[node_id] = std::max(store_bytes / std::max(1.0, replica_count), own_bytes / own_count);
+  }
+  return replica_bytes;
 }
 
 }  // namespace
@@ -121,16 +132,17 @@ std::vector<PlannedMove> plan_moves(const ClusterRecord& record, const LivenessV
 
 absl::Status check_target_space(const ClusterRecord& record, const std::vector<NodeId>& leaving_ids,
                                 const LivenessView& is_live, const std::map<NodeId, DiskUsage>& disk_usages) {
-  const double replica_bytes = estimate_replica_bytes(record, disk_usages);
+  std::map<NodeId, double> replica_bytes = estimate_replica_bytes(record, disk_usages);
   std::map<NodeId, double> received_bytes;
   for (const PlannedMove& move : plan_moves(record, is_live)) {
-    if (absl::c_linear_search(leaving_ids, move.source_id)) received_bytes[move.target_id] += replica_bytes;
+    if (absl::c_linear_search(leaving_ids, move.source_id))
+      received_bytes[move.target_id] += replica_bytes[move.source_id];
   }
   // A running move may have copied nothing yet.
   for (const ShardAssignment& assignment : list_assignments(record)) {
-    for (const NodeId target_id : assignment.incoming) {
-      if (const auto found = received_bytes.find(target_id); found != received_bytes.end())
-        found->second += replica_bytes;
+    for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+      if (const auto found = received_bytes.find(assignment.incoming[region]); found != received_bytes.end())
+        found->second += replica_bytes[assignment.placement[region]];
     }
   }
   for (const auto& [node_id, required_bytes] : received_bytes) {

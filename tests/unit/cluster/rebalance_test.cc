@@ -88,6 +88,21 @@ class RebalanceTest : public testing::Test {
   ClusterObservation observation_;
 };
 
+// K1741. Each region has a node with all of the data, and an empty one.
+TEST_F(RebalanceTest, ReplacementNeedsSpaceForTheStoreOfItsSource) {
+  constexpr double kStoreBytes = 100e9;
+  create_cluster(6, 1);
+  ASSERT_EQ(change_members(record_, {NodeId{7}}, {NodeId{1}}), absl::OkStatus());
+  const auto check_space = [this](double free_bytes) {
+    std::map<NodeId, DiskUsage> usages{{NodeId{7}, {0, free_bytes}}};
+    for (uint32_t id = 1; id <= 6; ++id) usages[NodeId{id}] = {id <= 3 ? kStoreBytes : 0, 10 * kStoreBytes};
+    return check_target_space(
+        record_, {NodeId{1}}, [](NodeId /*node_id*/) { return true; }, usages);
+  };
+  EXPECT_THAT(std::string(check_space(0.6 * kStoreBytes).message()), HasSubstr("node 7 would receive"));
+  EXPECT_EQ(check_space(1.1 * kStoreBytes), absl::OkStatus());
+}
+
 // F65.
 TEST_F(RebalanceTest, LastKnownNodeOfARegionStaysUntilDriversKnowItsSuccessor) {
   for (const uint32_t founder_count : {3, 6}) {
