@@ -1,12 +1,14 @@
 #include "cli/import/import_target.h"
 
 #include "backup/import.pb.h"
+#include "cli/archive/record_scan.h"
 #include "cql/query/limits.h"
 #include "cql/types/wire.h"
 #include "model/import_state.h"
 #include "model/mutation.h"
 #include "model/read_request.h"
 #include "model/read_result.h"
+#include "storage/rows/snapshot_chunk.h"
 
 namespace tidemark::cli {
 namespace {
@@ -126,6 +128,24 @@ absl::StatusOr<std::vector<ImportRow>> ImportTarget::read_page(const StoreName& 
   cursor.is_exhausted = cursor.paging_state.empty();
   std::erase_if(page->rows, [](const ImportRow& row) { return !row.key.clustering_key && row.record.empty(); });
   return std::move(page->rows);
+}
+
+// A read returns no tombstones, so this exports the stored record. Its first piece has the row's tombstone.
+absl::StatusOr<Version> ImportTarget::read_delete_version(const StoreName& store_name, const ImportRowKey& key) const {
+  std::string prefix;
+  storage::append_partition_prefix(prefix, shard_id_, store_name, key.partition_key);
+  const std::string record_key = storage::make_record_key(
+      prefix, key.clustering_key ? RecordKind::kRow : RecordKind::kStaticRow, key.clustering_key.value_or(""));
+  RecordScan scan(shard_id_, {{record_key, storage::get_next_key(record_key)}}, /*min_closed_micros=*/0);
+  TIDEMARK_ASSIGN_OR_RETURN(const backup::ArchiveReadReply reply,
+                            scan.read_chunks(*create_archive_source(client_, /*keyspace_name=*/"")));
+  for (const std::string& chunk : reply.chunks()) {
+    TIDEMARK_ASSIGN_OR_RETURN(const auto records, storage::decode_chunk(shard_id_, chunk));
+    for (const storage::ChunkRecord& record : records) {
+      if (record.key == record_key) return RecordReader(record.record).get_delete_version();
+    }
+  }
+  return Version{};
 }
 
 absl::StatusOr<ImportTarget::Page> ImportTarget::read_large_row(ReadRequest request) const {

@@ -35,6 +35,9 @@ class ImportTarget {
   // As SourceTable::read_page.
   absl::StatusOr<std::vector<ImportRow>> read_page(const StoreName& store_name, RangeCursor& cursor) const;
 
+  // Returns the version of the row's own tombstone on one replica, or the zero version.
+  [[nodiscard]] absl::StatusOr<Version> read_delete_version(const StoreName& store_name, const ImportRowKey& key) const;
+
  private:
   struct Page {
     std::vector<ImportRow> rows;

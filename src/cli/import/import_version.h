@@ -32,4 +32,10 @@ constexpr bool is_import_version(const Version& version) {
   return is_import_time(version.clock_micros) && version != make_explicit_version(version.clock_micros, false);
 }
 
+// Whether a row tombstone at `version` is that of a repair with a make_dated_import_version.
+constexpr bool is_dated_removal_version(const Version& version) {
+  return version.clock_micros != 0 && is_import_time(version.clock_micros) &&
+         version == get_previous_version(make_dated_import_version(version.clock_micros));
+}
+
 }  // namespace tidemark::cli

@@ -153,6 +153,15 @@ class TableComparison {
     return differences;
   }
 
+  // Whether release 0.6 has left a cell or a tombstone in the row, which an import at the clock reading zero cannot
+  // replace. A tombstone takes a further request, so it is sought only if such an import has left the row different.
+  [[nodiscard]] absl::StatusOr<bool> needs_dated_version(const ImportRowKey& key, const RowPair& rows) {
+    if (rows.target && has_dated_import_version(*rows.target)) return true;
+    if (!rows.source || imported_keys_.insert(key).second) return false;
+    TIDEMARK_ASSIGN_OR_RETURN(const Version delete_version, target_.read_delete_version(table_.store_name, key));
+    return is_dated_removal_version(delete_version);
+  }
+
   // Imports the rows that have not changed since `previous`, and also the others of a table with lists, whose changes
   // may never pause. `read_micros` precedes the read of `differences`.
   [[nodiscard]] absl::Status import_stable_rows(const Differences& differences, const Differences& previous,
@@ -167,7 +176,9 @@ class TableComparison {
         continue;
       }
       Version version = make_import_version(table_.store_name, read_micros);
-      if (version.clock_micros == 0 && rows.target && has_dated_import_version(*rows.target)) {
+      TIDEMARK_ASSIGN_OR_RETURN(const bool is_dated,
+                                version.clock_micros == 0 ? needs_dated_version(key, rows) : false);
+      if (is_dated) {
         version = make_dated_import_version(get_import_time(version));
         if (rows.source) convert_to_dated_versions(*rows.source);
       }
@@ -183,6 +194,7 @@ class TableComparison {
   }
 
   absl::Status resolve_differences(Differences differences) {
+    imported_keys_.clear();
     for (int round = 0; round < kRecheckCount && !differences.empty(); ++round) {
       std::this_thread::sleep_for(kRecheckBackoff.get_delay(round));
       const ClockMicros read_micros = target_.get_cluster_time();
@@ -208,6 +220,7 @@ class TableComparison {
   absl::FunctionRef<void(std::string)> report_row_;
   const bool has_lists_ = has_list_column(table_);
   bool confirms_equal_rows_ = false;
+  std::set<ImportRowKey> imported_keys_;  // Of a backfill store, by the current resolve_differences.
   UnconfirmedRows previous_rows_;
   UnconfirmedRows unconfirmed_keys_;
 };
