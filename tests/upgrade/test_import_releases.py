@@ -7,7 +7,7 @@ from pathlib import Path
 
 from support.cluster import LocalCluster
 from support.imports import Migration, open_migration
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.releases import get_old_binary, start_unfinalized_cluster
 from support.rows import read_rows
 from support.waiting import wait_until
@@ -46,7 +46,6 @@ def test_copy_repairs_backfill_rows_of_the_previous_release(new_cluster: LocalCl
         assert read_rows(migration.target, QUERY) == [(0, [1, 2, 3])]
 
 
-@mark_open_bug("K1322")
 def test_copy_imports_row_that_the_previous_release_has_deleted(new_cluster: LocalCluster, tmp_path: Path) -> None:
     start_unfinalized_cluster(new_cluster)
     with open_migration(new_cluster, tmp_path / "source", TABLE) as migration:

@@ -537,6 +537,13 @@ TEST_F(ArchiverTest, AcceptedLossBeforeTheCreationIsNoGap) {
   EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
 }
 
+// Release 0.6 does not date its recoveries.
+TEST_F(ArchiverTest, UndatedRecoveryBeforeTheFirstRoundIsAGap) {
+  write_row("a");
+  ++cluster_.recovery_number;
+  test::expect_open_bug("K1325", !run_rounds(1).gaps.empty());
+}
+
 TEST_F(ArchiverTest, RecoveryBeforeTheCreationIsNoGap) {
   cluster_.recover_shards();
   cluster_.now_micros += kSecond;
