@@ -1,8 +1,8 @@
 # K1322: `import copy` cannot finish a backfill table that release 0.6 began
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester (a model)
-- **Test:** `tests/upgrade/test_import_releases.py`; the expected failure is `tests/upgrade/test_import_releases.py::test_copy_imports_row_that_the_previous_release_has_deleted`
+- **Test:** `tests/upgrade/test_import_releases.py`
 
 ## Symptom
 
@@ -16,6 +16,9 @@ A repair had the clock reading 0, and lost to the cells of release 0.6 at about 
 
 The repair of a row that has such a cell uses the versions of release 0.6. F29 therefore remains for that row.
 
-## What remains
+A read shows no tombstones, so a row whose cells a repair of release 0.6 had deleted stayed missing. If an import leaves a row different, the command now exports its stored record,
+and uses the versions of release 0.6 if its tombstone has one. Using them for every such row was rejected: the import would undo an application's delete with a small timestamp.
 
-A read shows no tombstones. If a repair of release 0.6 has deleted all imported cells of a row, and the source later gains cells that no dual write brings, the copy reports the row as different and exits with 1.
+## Cost
+
+Up to six requests for each row of a backfill table that stays different after its import.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a tester (a model)
-- **Test:** `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `ArchiverTest.AcceptedLossBeforeTheCreationIsNoGap`; `RecoveryGapTest` has the expected failure
+- **Test:** `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `RecoveryGapTest`, `tests/regression/backup/test_archive_after_recovery.py`; `ArchiverTest.UndatedRecoveryBeforeTheFirstRoundIsAGap` is expected to fail
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # K1327: `restore --at` has an empty table whose `CREATE` started just after the time
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model)
 - **Test:** `ArchiverTest.TableCreatedJustAfterTheTimeIsAbsent`
 

@@ -14,7 +14,11 @@ Such a write stores 10 MB, half of a loop's write buffers, and each coordinator 
 
 ## Fix
 
-[K1549](K1549-repeated-partition-key-is-not-counted.md) keeps the memory within its limit. The origins would have to count the stored size of their pending writes, which was not built.
+[K1549](K1549-repeated-partition-key-is-not-counted.md) keeps the memory within its limit.
+
+Charging the allowance for the repeated keys passed the test, but did not help real nodes, and was not kept. In one run each on busy cores, 9 of 485 light requests got `Overloaded` without it and 14 of 499 with it;
+with counters, 42 of 410 and at least 47 of about 400. The writes that overflow the reserve are accepted before the backlog begins, by three origins at once, and one of them exceeds the reserve by itself.
+A fix needs followers that apply such a write in steps, or a reserve that only allowances can use.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # K1623: An export does not notice that the end of a crashed node's log was erased
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester (a model). Release 0.6 has it too.
 - **Test:** `tests/regression/recovery/test_incomplete_export.py::test_export_reports_erased_end_of_log`
 

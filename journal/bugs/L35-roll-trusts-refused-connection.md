@@ -14,9 +14,9 @@ While shards have no quorum, the roll restarts the down nodes whose admin ports 
 
 ## Fix
 
-One down node of each region is tested first: its CQL port must accept no connection, and its admin port must answer after its restart. Otherwise the roll stops.
+One down node of each region is tested first: its CQL port must accept no connection, no running node may have a live peer connection with it, and its admin port must answer after its restart. Otherwise the roll stops.
 
-If a firewall rejects both ports but lets `--command` through, that one node is still restarted. TCP cannot tell this from a stopped process. `test_roll_does_not_restart_serving_nodes_whose_ports_are_all_rejected` shows it, and is expected to fail.
+If a firewall rejects both ports and blocks the peer port, but lets `--command` through, that one node is still restarted. TCP cannot tell this from a stopped process. `test_roll_does_not_restart_serving_nodes_whose_ports_are_all_rejected` shows it, and is expected to fail.
 
 ## Cost
 
