@@ -29,7 +29,9 @@ std::variant<ClockMicros, TimeJump> choose_start_time(StartEvidence evidence) {
   // The time server raises a start time to its floor. Correct clients need a time that has counted the outage.
   if (behind_count > region_times.size()) return std::max(median_micros, evidence.measured_micros);
 
-  const ClockMicros earliest_micros = *std::min_element(region_times.begin(), region_times.end());
+  const auto [earliest_micros, latest_micros] = std::ranges::minmax(region_times);
+  // The uptime shows that this region's wall clock is behind, as far as another region's agrees.
+  if (earliest_micros < evidence.measured_micros) return std::min(latest_micros, evidence.measured_micros);
   if (earliest_micros <= evidence.confirmed_micros + kMaxUnconfirmedJumpMicros) return earliest_micros;
   // A measurement behind the last known time has missed a jump, or a stop of the machine.
   if (evidence.measured_micros + kMaxPlausibleLagMicros >= evidence.last_known_micros) {

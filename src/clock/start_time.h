@@ -30,8 +30,9 @@ struct StartEvidence {
 
 // A region's wall clock is the median of its servers'. A new cluster starts at the median of the regions. Any other
 // starts at the earliest one that is not behind the last known time, provided that the jump is confirmed or at most 10
-// minutes. A measured time replaces an unconfirmed wall clock that is ahead of it by up to a day. If two regions are
-// behind, it resumes from the measured or else the last known time.
+// minutes. A measured time replaces an unconfirmed wall clock that is ahead of it by up to a day, and one that is
+// behind it up to the latest region's. If two regions are behind the last known time, it resumes from the measured or
+// else the last known time.
 std::variant<ClockMicros, TimeJump> choose_start_time(StartEvidence evidence);
 
 }  // namespace tidemark::clock

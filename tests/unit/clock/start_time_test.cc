@@ -34,6 +34,19 @@ TEST(StartTimeTest, MeasurementReplacesWallClocksThatAreBehind) {
   EXPECT_EQ(choose_time(kStopMicros - kHourMicros, kStopMicros + kHourMicros), StartTime(kStopMicros + kHourMicros));
 }
 
+// K1782. The outage took 20 s.
+TEST(StartTimeTest, MeasurementReplacesOneWallClockThatIsSecondsBehind) {
+  constexpr ClockMicros kTrueMicros = kStopMicros + 20'000'000;
+  const auto choose_beside = [](ClockMicros other_wall_micros, ClockMicros measured_micros) {
+    return choose_start_time({.wall_times = {{{kTrueMicros - 28'000'000}, {kTrueMicros}, {other_wall_micros}}},
+                              .last_known_micros = kStopMicros,
+                              .measured_micros = measured_micros});
+  };
+  EXPECT_EQ(choose_beside(kTrueMicros, kTrueMicros), StartTime(kTrueMicros));
+  EXPECT_EQ(choose_beside(kTrueMicros + kHourMicros, kTrueMicros), StartTime(kTrueMicros));
+  EXPECT_EQ(choose_beside(kTrueMicros, kTrueMicros + kHourMicros), StartTime(kTrueMicros));
+}
+
 TEST(StartTimeTest, MissingOrOutdatedMeasurementNeedsConfirmation) {
   constexpr ClockMicros kWallMicros = kStopMicros + kHourMicros;
   for (const ClockMicros measured_micros : {ClockMicros{0}, kStopMicros - kHourMicros}) {
