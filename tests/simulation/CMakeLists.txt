@@ -40,4 +40,8 @@ add_test(NAME simulation_cql_catalog_seeds
          COMMAND simulate --scenario cql --with truncate,drop,alter,roles,prepared,faults --first-seed 2001 --seed-count 80)
 add_test(NAME simulation_cql_tenant_seeds
          COMMAND simulate --scenario cql --with tenant_removal,roles,prepared --first-seed 3001 --seed-count 30)
+add_test(NAME simulation_cql_backfill_drop_seeds
+         COMMAND simulate --scenario cql --with tenant_removal,explicit_timestamps --without faults --first-seed 1 --seed-count 30)
+add_test(NAME simulation_cql_delay_seeds
+         COMMAND simulate --scenario cql --with delayed_conditions,conditions,lists,list_edits --without faults,counters --first-seed 1 --seed-count 40)
 add_test(NAME simulation_serial_seeds COMMAND simulate --scenario serial --first-seed 1 --seed-count 300)

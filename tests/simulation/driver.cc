@@ -117,18 +117,19 @@ void Driver::handle_outcome(Call& call, int64_t timestamp_micros, Outcome outcom
 
 void Driver::send_attempt(Call& call, Node& node, int64_t timestamp_micros) {
   const Duration now = simulator_.get_time();
-  Attempt& attempt = call.attempts.emplace_back(Attempt{timestamp_micros});
+  Attempt& attempt = call.attempts.emplace_back(Attempt{timestamp_micros, node.get_id()});
   const auto send_response = [this, &call, timestamp_micros](Outcome outcome) {
     simulator_.schedule_event(50us, [=, this, &call] { handle_outcome(call, timestamp_micros, outcome); });
   };
   Connection& connection = connections_[node.get_id()];
   connection.delivery_time = std::max(connection.delivery_time, now + simulator_.draw_duration(50us, 500us));
   simulator_.schedule_event(
-      connection.delivery_time - now, [=, &call, &attempt, &node, &connection, stamper = connection.stamper] {
+      connection.delivery_time - now, [=, this, &call, &attempt, &node, &connection, stamper = connection.stamper] {
         if (node.get_boot() == nullptr || stamper != connection.stamper) return send_response(Outcome::kTimeout);
         Boot& boot = *node.get_boot();
         // As if a later segment had always replaced the kernel's receive time.
-        boot.process.run_task([=, &call, &attempt, &boot] {
+        boot.process.run_task([=, this, &call, &attempt, &boot] {
+          attempt.arrival_time = simulator_.get_time();
           std::make_shared<ServerRequest>(boot, stamper, timestamp_micros, boot.clock.get_hardware_time())
               ->execute_write(call, attempt, send_response);
         });

@@ -11,6 +11,8 @@ namespace tidemark::simulation {
 // One request of a driver to one node. Times are the simulator's.
 struct Attempt {
   int64_t timestamp_micros = 0;
+  NodeId node_id{};
+  Duration arrival_time{};         // When the node read it.
   std::optional<Version> version;  // Absent unless the node assigned one.
   Duration measured_constant{};    // Before the first epoch, what that node then added to timestamps.
   Duration assignment_delay{};     // From the arrival to the assignment of the version.

@@ -1,5 +1,6 @@
 #include "simulation/driver_scenario.h"
 
+#include "clock/timeouts.h"
 #include "cluster/scrub/scrub_service.h"
 #include "model/mutation.h"
 #include "model/read_result.h"
@@ -22,6 +23,8 @@ constexpr std::string_view kFirstValue = "first";
 constexpr Duration kMaxFormat4Error = 3s;
 // Covers the delay of a speculative attempt, and the nodes' first synchronization of their clocks.
 constexpr Duration kWriteAgeMargin = 1s;
+// A time server whose clock has stopped steps it a lease after it has noticed. Its earlier samples last another lease.
+constexpr Duration kStopRecoveryTime = 2 * clock::kLeaseExpiryDelay;
 
 // What the application waits for before it starts the second write.
 enum class Trigger : uint8_t { kAnswer, kRead, kNothing };
@@ -33,7 +36,6 @@ struct Pair {
   Driver& second_driver;
   Call first;
   Call second;
-  bool follows_clock_stop = false;
 };
 
 DriverOptions draw_driver_options(Simulator& simulator) {
@@ -166,10 +168,12 @@ class PairWorkload {
   // As the suspension of a virtual machine.
   void stop_hardware_clock(Node& node) {
     if (!node.is_responsive() || has_node_faults_) return;
-    simulator_.record_event("stop of a hardware clock");
     node.set_paused(true);
     const Duration duration = simulator_.draw_duration(10ms, simulator_.draw_chance(0.5) ? 300ms : 3s);
-    has_stopped_clock_ = true;
+    simulator_.record_event("stop of a hardware clock",
+                            fmt::format("node {} for {} ms", to_underlying(node.get_id()), duration / 1ms));
+    if (to_underlying(node.get_id()) <= kReplicaCount)
+      time_server_stops_.emplace_back(simulator_.get_time(), simulator_.get_time() + duration);
     simulator_.schedule_event(duration, [&node, start_time = node.get_boot()->process.get_time()] {
       node.get_boot()->stopped_duration += node.get_boot()->process.get_time() - start_time;
       node.set_paused(false);
@@ -221,7 +225,7 @@ class PairWorkload {
     pair.first = make_call(cluster_.draw_shard(), pair.key, kFirstValue, false);
     const auto second_value = simulator_.draw_chance(0.5) ? std::optional<std::string_view>("second") : std::nullopt;
     pair.second = make_call(pair.first.shard_id, pair.key, second_value, simulator_.draw_chance(0.5));
-    pair.second.on_done = [this, &pair] { pair.follows_clock_stop = has_stopped_clock_; };
+    pair.second.on_done = [] {};
     pair.first.on_done = [this, &pair] {
       if (pair.trigger == Trigger::kAnswer) pair.second_driver.start_call(pair.second, cluster_.draw_node());
     };
@@ -253,13 +257,21 @@ class PairWorkload {
         });
   }
 
+  [[nodiscard]] bool follows_time_server_stop(const Call& call) const {
+    return std::ranges::any_of(call.attempts, [this](const Attempt& attempt) {
+      return attempt.version && std::ranges::any_of(time_server_stops_, [&attempt](const auto& stop) {
+               return stop.first <= attempt.arrival_time && attempt.arrival_time < stop.second + kStopRecoveryTime;
+             });
+    });
+  }
+
   void check_pair(const Pair& pair, bool has_first_value) {
     std::string_view promise;
     for (const Attempt& attempt : pair.first.attempts) {
       if (!attempt.version) continue;
       promise = find_promise(pair, attempt, has_epochs_, has_node_faults_);
-      // Stops of most time servers set the cluster time back, so only the timestamps still order two writes.
-      if (stops_all_clocks_ && pair.follows_clock_stop &&
+      // K1700: the bounds can be too low after such a stop, so only the timestamps still order two writes.
+      if (stops_all_clocks_ && follows_time_server_stop(pair.second) &&
           pair.second.attempts.front().timestamp_micros <= attempt.timestamp_micros)
         promise = "";
       if (promise.empty())
@@ -272,9 +284,11 @@ class PairWorkload {
   }
 
   static std::string describe_call(const Call& call, const Driver& driver) {
-    std::string text = fmt::format("call clock_error_micros={}", driver.get_clock_error() / 1us);
+    std::string text = fmt::format("call start_micros={} clock_error_micros={}", call.start_time / 1us,
+                                   driver.get_clock_error() / 1us);
     for (const Attempt& attempt : call.attempts) {
-      text += fmt::format(" (timestamp_micros={} version={})", attempt.timestamp_micros,
+      text += fmt::format(" (node_id={} arrival_micros={} timestamp_micros={} version={})",
+                          to_underlying(attempt.node_id), attempt.arrival_time / 1us, attempt.timestamp_micros,
                           attempt.version.value_or(Version{}).clock_micros);
     }
     return text;
@@ -287,7 +301,7 @@ class PairWorkload {
   const bool stops_clocks_ = has_epochs_ && simulator_.draw_chance(0.6);
   const bool stops_all_clocks_ = stops_clocks_ && simulator_.draw_chance(0.5);
   const double clock_fault_probability_ = simulator_.draw_chance(0.5) ? 0.01 : 0.05;
-  bool has_stopped_clock_ = false;
+  std::vector<std::pair<Duration, Duration>> time_server_stops_;  // Their start and end times.
   bool is_running_ = false;
   bool has_node_faults_ = false;
   std::deque<Driver> drivers_;

@@ -1019,6 +1019,20 @@ PLANTED_BUGS = [
     PlantedBug(
         "ordering a resend after its predecessor",
         "src/cql/session/request_stamper.cc",
+        "date_timestamp(*stamp.timestamp_micros_,",
+        "date_timestamp(std::max(*stamp.timestamp_micros_, last_timestamp_micros_),",
+        "driver",
+    ),
+    PlantedBug(
+        "a recovery window without the overhead of its writes (K241)",
+        "src/batch/paced_shard_client.cc",
+        "request.mutation.size() + kWriteOverheadBytes",
+        "request.mutation.size() + 1",
+        ScriptedTests("PacedRecoveryTest.*"),
+    ),
+    PlantedBug(
+        "taking a resend for a first attempt",
+        "src/cql/session/request_stamper.cc",
         "*timestamp_micros >= last_timestamp_micros_",
         "true",
         ScriptedTests("RetryThrottleTest.*", "tests/unit/cql_test"),
@@ -1267,7 +1281,7 @@ PLANTED_BUGS = [
         "src/serial/round.cc",
         "if (would_undo_removal(operation))",
         "if (false && would_undo_removal(operation))",
-        ScriptedTests("DelayedStatementTest.Conditional*DoesNotUndoLater*"),
+        "cql --with delayed_conditions,conditions,lists,list_edits --without faults,counters",
     ),
     PlantedBug(
         "refuting a list edit without a barrier (F13)",

@@ -19,7 +19,8 @@ struct Attempt {
   Duration send_time{};
   Duration response_time = kNever;
   std::optional<Response> response;
-  bool is_connection_lost = false;
+  // When the connection ended before the response, or before the repetition that follows Unprepared.
+  Duration connection_loss_time = kNever;
 };
 
 // The record of one request of the application, with all attempts that the driver made. Times are simulated real times.

@@ -94,8 +94,9 @@ void Client::send_attempt(const CallPointer& running, const std::shared_ptr<Conn
     if (message) {
       running->call.attempts[index].response = decode_response(*message, columns);
       running->call.attempts[index].response_time = simulator_.get_time();
+    } else {
+      running->call.attempts[index].connection_loss_time = simulator_.get_time();
     }
-    running->call.attempts[index].is_connection_lost = !message;
     handle_response(running, index, connection);
   };
   ++running->pending_count;
@@ -132,7 +133,7 @@ void Client::handle_response(const CallPointer& running, size_t attempt_index, C
   if (response && !response->error_code) return finish_call(*running, attempt_index);
   const ErrorCode code = response ? response->error_code.value_or(ErrorCode{}) : ErrorCode::kWriteTimeout;
   if (code == ErrorCode::kUnprepared && running->preparation_count++ < kMaxPreparationCount) {
-    return prepare_and_resend(running, connection);
+    return prepare_and_resend(running, attempt_index, connection);
   }
   const bool is_timeout = code == ErrorCode::kWriteTimeout || code == ErrorCode::kReadTimeout;
   const bool is_refusal = code == ErrorCode::kUnavailable || code == ErrorCode::kOverloaded;
@@ -140,16 +141,17 @@ void Client::handle_response(const CallPointer& running, size_t attempt_index, C
   if (running->pending_count == 0) finish_call(*running, response ? std::optional(attempt_index) : std::nullopt);
 }
 
-void Client::prepare_and_resend(const CallPointer& running, Connection& connection) {
+void Client::prepare_and_resend(const CallPointer& running, size_t attempt_index, Connection& connection) {
   simulator_.count_event("statement prepared again");
   std::set<std::string> texts;
   for (const Statement& statement : running->call.request.statements) texts.insert(statement.text);
   ++running->pending_count;
-  const auto resend_after_last = [this, running, &connection, count = std::make_shared<size_t>(texts.size())] {
+  const auto resend_after_last = [=, this, &connection, count = std::make_shared<size_t>(texts.size())] {
     if (--*count > 0) return;
     --running->pending_count;
     if (running->call.end_time != kNever) return;
     if (!connection.is_closed()) return send_attempt(running, connection.shared_from_this());
+    running->call.attempts[attempt_index].connection_loss_time = simulator_.get_time();
     if (!try_next_node(running) && running->pending_count == 0) finish_call(*running, std::nullopt);
   };
   for (const std::string& text : texts) prepare_statement(text, connection, resend_after_last);

@@ -48,7 +48,7 @@ class Client {
   bool try_next_node(const CallPointer& running);
   void schedule_speculation(const CallPointer& running);
   void handle_response(const CallPointer& running, size_t attempt_index, Connection& connection);
-  void prepare_and_resend(const CallPointer& running, Connection& connection);
+  void prepare_and_resend(const CallPointer& running, size_t attempt_index, Connection& connection);
   void prepare_statement(const std::string& text, Connection& connection, std::function<void()> on_done);
   void finish_call(RunningCall& running, std::optional<size_t> answer_index);
 

@@ -7,8 +7,11 @@ void Connection::open_connection(ServerDirectory& servers, const std::string& ro
     socket_ = server->accept_connection(servers.merges_segments, [weak_self = weak_from_this()](std::string bytes) {
       const std::shared_ptr<Connection> self = weak_self.lock();
       if (self == nullptr) return;
-      self->schedule_arrival(self->last_response_time_,
-                             [self, bytes = std::move(bytes)] { self->handle_input(bytes); });
+      const bool is_server_running = !self->socket_.expired();  // A crash destroys the socket.
+      self->schedule_arrival(self->last_response_time_, [self, is_server_running, bytes = std::move(bytes)] {
+        self->is_closed_by_server_ |= bytes.empty() && is_server_running && !self->is_closed_;
+        self->handle_input(bytes);
+      });
     });
   }
   if (socket_.expired()) return close_connection();
@@ -34,12 +37,13 @@ void Connection::close_connection() {
 void Connection::stall_connection(Duration duration, bool stalls_requests) {
   Duration& arrival_time = stalls_requests ? last_request_time_ : last_response_time_;
   arrival_time = std::max(arrival_time, simulator_.get_time() + duration);
-  stall_periods_.emplace_back(simulator_.get_time(), arrival_time);
+  stalls_.push_back({simulator_.get_time(), arrival_time, stalls_requests});
 }
 
-bool Connection::was_stalled(Duration start_time, Duration end_time) const {
-  return std::ranges::any_of(
-      stall_periods_, [&](const auto& period) { return period.first <= end_time && start_time <= period.second; });
+bool Connection::was_stalled(Duration start_time, Duration end_time, bool stalls_requests) const {
+  return std::ranges::any_of(stalls_, [&](const Stall& stall) {
+    return stall.stalls_requests == stalls_requests && stall.start_time <= end_time && start_time <= stall.end_time;
+  });
 }
 
 size_t Connection::send_message(const Message& message, Handler on_response) {

@@ -16,6 +16,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Connects and logs in.
   void open_connection(ServerDirectory& servers, const std::string& role_name);
+  // As the client, or as a reset by the network.
   void close_connection();
   // Holds back the bytes that are sent in one direction during `duration`.
   void stall_connection(Duration duration, bool stalls_requests);
@@ -25,8 +26,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   [[nodiscard]] bool is_ready() const { return is_logged_in_ && !is_closed_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
-  // Whether a stall overlapped the period from `start_time` to `end_time`.
-  [[nodiscard]] bool was_stalled(Duration start_time, Duration end_time) const;
+  // Whether the server ended the connection first, and not by a crash.
+  [[nodiscard]] bool is_closed_by_server() const { return is_closed_by_server_; }
+  // Whether a stall of that direction overlapped the period from `start_time` to `end_time`.
+  [[nodiscard]] bool was_stalled(Duration start_time, Duration end_time, bool stalls_requests) const;
 
   const NodeId node_id;
   // The keyspace of the unqualified names in a request that is sent now, or empty if it is not certain.
@@ -34,6 +37,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_use_pending = false;
 
  private:
+  struct Stall {
+    Duration start_time;
+    Duration end_time;
+    bool stalls_requests = false;
+  };
+
   // Runs `on_arrival` after the connection's delay, and after the earlier arrivals in that direction.
   void schedule_arrival(Duration& last_arrival_time, Task on_arrival);
   void flush_output();
@@ -44,12 +53,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::weak_ptr<ServerSocket> socket_;
   Duration last_request_time_{};
   Duration last_response_time_{};
-  std::vector<std::pair<Duration, Duration>> stall_periods_;
+  std::vector<Stall> stalls_;
   std::string output_;
   std::map<cql::StreamId, Handler> handlers_;
   size_t message_count_ = 0;
   bool is_logged_in_ = false;
   bool is_closed_ = false;
+  bool is_closed_by_server_ = false;
 };
 
 }  // namespace tidemark::simulation::application

@@ -169,6 +169,10 @@ class Episode : public std::enable_shared_from_this<Episode> {
     if (write_count_ < kMaxWriteCount && simulator_.draw_chance(0.7)) {
       ++write_count_;
       generator_.generate_write(record, client.options.clock_error);
+      if (record.parts.front().operation.kind == Operation::Kind::kConditionalWrite && !is_sequential_ &&
+          workload_.draw_feature(Feature::kDelayedConditions, 0.7)) {
+        connection->stall_connection(simulator_.draw_duration(100ms, 1200ms), /*stalls_requests=*/true);
+      }
     } else if (!table.has_counters && workload_.draw_feature(Feature::kIndexes, 0.5)) {
       generate_index_read(record, workload_.history, partitions_, simulator_);
     } else {

@@ -16,10 +16,17 @@ constexpr Duration kFailedCallDuration = 3s;
 // A timestamp is timely up to an age of 40 ms, of which the client's connection can take 20 ms.
 constexpr Duration kMaxHarmlessLag = 20ms;
 
-// A lost connection fails its attempt. A stalled one delays it, and the requests behind it.
+// Stalled requests arrive late, so the server can refuse them. A lost connection or a stalled response causes no error
+// response: it leaves the call unanswered, or delays its next attempt.
 bool has_connection_fault(const Call& call) {
-  return std::ranges::any_of(call.attempts, [&call](const Attempt& attempt) {
-    return attempt.is_connection_lost || attempt.connection->was_stalled(attempt.send_time, call.end_time);
+  const bool is_unanswered_or_repeated = call.find_answer() == nullptr || call.attempts.size() > 1;
+  return std::ranges::any_of(call.attempts, [&](const Attempt& attempt) {
+    const auto was_stalled = [&](bool stalls_requests) {
+      return attempt.connection->was_stalled(attempt.send_time, call.end_time, stalls_requests);
+    };
+    return was_stalled(/*stalls_requests=*/true) ||
+           (is_unanswered_or_repeated &&
+            (attempt.connection_loss_time <= call.end_time || was_stalled(/*stalls_requests=*/false)));
   });
 }
 
@@ -169,6 +176,21 @@ bool is_transient(ErrorCode code) {
   return std::ranges::count(std::array{kUnavailable, kOverloaded, kWriteTimeout, kReadTimeout, kUnprepared}, code) > 0;
 }
 
+// A running server closes a connection only after a transient error of a USE (K1605), which is checked like any other.
+void check_connection_loss(const History& history, const Call& call, const Attempt& attempt, Simulator& simulator) {
+  const Connection& connection = *attempt.connection;
+  if (attempt.connection_loss_time == kNever || !connection.is_closed_by_server()) return;
+  const auto is_refused_use = [&connection](const Record& record) {
+    const Attempt& use = record.call.attempts.front();
+    return record.call.request.statements.front().text.starts_with("USE ") && use.connection == &connection &&
+           use.response && use.response->error_code && is_transient(*use.response->error_code);
+  };
+  if (std::ranges::any_of(history.records, is_refused_use))
+    return simulator.count_event("attempt lost behind a refused USE");
+  throw Violation("node {} closed a connection without a refused USE\n  {}", to_underlying(connection.node_id),
+                  call.describe_call());
+}
+
 }  // namespace
 
 void check_errors(const History& history, const Promises& promises, Simulator& simulator) {
@@ -178,6 +200,7 @@ void check_errors(const History& history, const Promises& promises, Simulator& s
       simulator.count_event("call beside one impaired node");
     bool is_rejected = false;
     for (const Attempt& attempt : call.attempts) {
+      check_connection_loss(history, call, attempt, simulator);
       if (!attempt.response || !attempt.response->error_code) continue;
       if (is_expected_rejection(record, attempt, *attempt.response, promises)) {
         is_rejected = true;

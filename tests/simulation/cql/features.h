@@ -38,6 +38,8 @@ enum class Feature : uint8_t {
   kDiskLoss,       // With moves of replicas. Needs kFaults.
   kFormat5,        // With a finalization in most runs.
   kTenantRemoval,  // DROP KEYSPACE and DROP ROLE. Never drawn.
+  // Only on request. Conditional list writes are delayed on their connections, and their values removed meanwhile.
+  kDelayedConditions,
 };
 using Features = std::set<Feature>;
 
@@ -70,6 +72,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"faults", Feature::kFaults},
                                                             {"disk_loss", Feature::kDiskLoss},
                                                             {"format5", Feature::kFormat5},
-                                                            {"tenant_removal", Feature::kTenantRemoval}};
+                                                            {"tenant_removal", Feature::kTenantRemoval},
+                                                            {"delayed_conditions", Feature::kDelayedConditions}};
 
 }  // namespace tidemark::simulation::application

@@ -57,9 +57,14 @@ class OrderSearch {
     });
     std::ranges::stable_sort(reads_, {}, [](const Operation* read) { return read->call->end_time; });
     for (const Operation* write : writes_) {
-      predecessors_.push_back(select_writes(
-          [&](const Operation& other) { return &other != write && promises_.must_precede(other, *write); }));
+      const WriteSet predecessors = select_writes(
+          [&](const Operation& other) { return &other != write && promises_.must_precede(other, *write); });
+      const WriteSet ordered_by_value =
+          select_writes([write](const Operation& other) { return Promises::are_ordered_by_value(other, *write); });
+      predecessors_.push_back(predecessors & ~ordered_by_value);
+      lower_writes_.push_back(predecessors & ordered_by_value);
     }
+    removals_ = select_writes(std::mem_fn(&Operation::removes_table_data));
     for (const Operation* read : reads_) {
       started_writes_.push_back(
           select_writes([read](const Operation& write) { return write.call->start_time <= read->call->end_time; }));
@@ -103,6 +108,17 @@ class OrderSearch {
     return selected;
   }
 
+  // A write may precede one of its lower_writes_ only if a removal separates the two.
+  [[nodiscard]] bool may_append_write(size_t index, WriteSet decided_writes) const {
+    const bool has_later_removal = (removals_ & ~decided_writes) != 0;
+    if (((predecessors_[index] | (has_later_removal ? 0 : lower_writes_[index])) & ~decided_writes) != 0) return false;
+    for (auto earlier = order_.rbegin(); earlier != order_.rend(); ++earlier) {
+      if ((removals_ & select_write(earlier->index)) != 0) break;
+      if ((lower_writes_[earlier->index] & select_write(index)) != 0) return false;
+    }
+    return true;
+  }
+
   // `decided_writes` are in order_ or have no effect. The reads before `read_count` are explained.
   bool extend_order(WriteSet decided_writes, size_t read_count) {
     ++step_count_;
@@ -111,7 +127,7 @@ class OrderSearch {
     }
     if (decided_writes == select_write(writes_.size()) - 1) return true;
     for (size_t index = 0; index < writes_.size() && step_count_ < max_step_count_; ++index) {
-      if ((decided_writes & select_write(index)) != 0 || (predecessors_[index] & ~decided_writes) != 0) continue;
+      if ((decided_writes & select_write(index)) != 0 || !may_append_write(index, decided_writes)) continue;
       for (Edits& edits : list_effects(*writes_[index], read_count)) {
         order_.push_back({index, std::move(edits)});
         if (extend_order(decided_writes | select_write(index), read_count)) return true;
@@ -252,10 +268,12 @@ class OrderSearch {
   const Promises& promises_;
   std::vector<const Operation*> writes_;
   std::vector<WriteSet> predecessors_;     // By write.
+  std::vector<WriteSet> lower_writes_;     // By write: the predecessors by an explicit timestamp.
   std::vector<const Operation*> reads_;    // By end time.
   std::vector<WriteSet> started_writes_;   // By read: those that started before its end.
   std::vector<WriteSet> returned_writes_;  // By read: those that every explanation of it includes.
   std::vector<OrderedWrite> order_;
+  WriteSet removals_ = 0;  // TRUNCATE and DROP.
   bool has_reading_write_ = false;
   size_t step_count_ = 0;
   size_t max_step_count_ = 0;

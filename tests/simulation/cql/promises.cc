@@ -113,8 +113,12 @@ bool Promises::may_miss_catalog_change(const Call& read) const {
           }));
 }
 
+bool Promises::are_ordered_by_value(const Operation& first, const Operation& second) {
+  return (first.explicit_time || second.explicit_time) && !first.removes_table_data() && !second.removes_table_data();
+}
+
 bool Promises::must_precede(const Operation& first, const Operation& second) const {
-  if (first.explicit_time || second.explicit_time) return has_lower_version(first, second);
+  if (are_ordered_by_value(first, second)) return has_lower_version(first, second);
   const bool has_conflict = first.conflicts_with(second);
   if (is_acknowledged_before(first, second)) {
     // P6. A write whose clock is behind keeps its timestamp, so it succeeds only if that gives the same data.
@@ -193,10 +197,8 @@ bool Promises::may_be_live(const Operation& write, const Operation& observer) co
   const bool is_dated_by_client = (write.kind == kPlainWrite || has_ttl_starts) && call.request.timestamp_micros;
   if (!is_dated_by_client && write.outcome != Outcome::kSuccess) return true;
   const Duration latest_start = is_dated_by_client ? call.start_time + call.clock_error : call.end_time;
-  // Expiry follows the cluster time.
-  const Duration tolerance = follows_node_fault(faults, *observer.call)
-                                 ? kMaxExpiryError + faults.get_max_cluster_time_lag(observer.call->end_time)
-                                 : kMinExpiryError + kMaxVersionLead + max_round_trip;
+  const Duration tolerance =
+      follows_node_fault(faults, *observer.call) ? kMaxExpiryError : kMinExpiryError + kMaxVersionLead + max_round_trip;
   return observer.call->start_time + std::min(observer.call->clock_error, Duration{}) <
          latest_start + *write.ttl + tolerance;
 }

@@ -9,6 +9,8 @@ namespace tidemark::simulation::application {
 struct Promises {
   // Whether the write `first` comes before the write `second` in the order of writes.
   [[nodiscard]] bool must_precede(const Operation& first, const Operation& second) const;
+  // Whether an explicit timestamp orders the two. That holds only while no TRUNCATE or DROP separates them.
+  [[nodiscard]] static bool are_ordered_by_value(const Operation& first, const Operation& second);
   // Whether `write` may follow `other` only where further writes have replaced what that wrote.
   [[nodiscard]] static bool must_not_undo(const Operation& write, const Operation& other);
   // Whether they conflict, and one connection carried them in this order.

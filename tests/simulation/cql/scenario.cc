@@ -30,7 +30,7 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
   for (const auto& [name, feature] : kFeaturesByName) {
     if (feature == Feature::kEqualTimestamps || feature == Feature::kMixedTimestamps ||
         feature == Feature::kMergedSegments || feature == Feature::kEqualDeletions ||
-        feature == Feature::kTenantRemoval)
+        feature == Feature::kTenantRemoval || feature == Feature::kDelayedConditions)
       continue;
     const bool is_rare =
         feature == Feature::kFormat5 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
@@ -38,9 +38,10 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
   }
   if (features.contains(Feature::kTenantRemoval)) {
     // The model has these only for keyspaces and tables that are never removed.
-    for (const Feature feature : {Feature::kUse, Feature::kHistory, Feature::kExplicitTimestamps, Feature::kEqualCalls})
-      features.erase(feature);
+    for (const Feature feature : {Feature::kUse, Feature::kHistory, Feature::kEqualCalls}) features.erase(feature);
   }
+  // See Episode::try_equal_call.
+  if (features.contains(Feature::kDelayedConditions)) features.erase(Feature::kEqualCalls);
   return features;
 }
 

@@ -15,15 +15,15 @@ class ScriptedCalls : public testing::Test {
  protected:
   explicit ScriptedCalls(uint64_t seed) : simulator_(seed) {}
 
-  // See Network::set_round_trips.
-  void start_cluster(const std::array<Duration, 3>& round_trips) {
+  // See Network::set_round_trips. By default it returns once the version lead has settled.
+  void start_cluster(const std::array<Duration, 3>& round_trips, Duration startup_time = std::chrono::seconds(15)) {
     spdlog::set_level(spdlog::level::off);
     cluster_.network.set_round_trips(round_trips);
     for (const auto& node : cluster_.nodes) node->format_gate.advance_format(format::kNewestFormat);
     cluster_.start_nodes();
     check_convergence(cluster_);
     create_catalog(workload_);
-    simulator_.run_for(std::chrono::seconds(15));  // Until the version lead has settled.
+    simulator_.run_for(startup_time);
     ASSERT_EQ(workload_.activity_count, 0);
     ASSERT_TRUE(client_.is_connected_to_all());
     table_name_ = workload_.history.tables.front().get_qualified_name();

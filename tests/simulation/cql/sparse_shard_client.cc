@@ -1,6 +1,21 @@
 #include "simulation/cql/sparse_shard_client.h"
 
+#include "cluster/scrub/scrub_call.h"
+#include "storage/rows/snapshot_chunk.h"
+
 namespace tidemark::simulation::application {
+namespace {
+
+// The answer to an export, by which a delayed TRUNCATE or DROP searches every shard for later writes.
+std::string encode_empty_export(ShardId shard_id) {
+  cluster::ScrubReply reply;
+  reply.set_chunk(storage::encode_records(shard_id, {}));
+  reply.mutable_applied_before()->Resize(kReplicaCount, 0);
+  reply.mutable_applied_after()->Resize(kReplicaCount, 0);
+  return reply.SerializeAsString();
+}
+
+}  // namespace
 
 void SparseShardClient::write_mutation(ShardId shard_id, replication::WriteRequest request,
                                        Callback<replication::WriteResult> on_done) {
@@ -27,7 +42,8 @@ void SparseShardClient::read_after_entries(ShardId shard_id, const replication::
 void SparseShardClient::call_replica(ShardId shard_id, replication::CallRequest request,
                                      Callback<absl::StatusOr<replication::CallReply>> on_done) {
   if (has_replicas(shard_id)) return boot_.host->call_replica(shard_id, std::move(request), std::move(on_done));
-  if (request.service_id == replication::ServiceId::kScrub) return on_done(replication::CallReply());
+  if (request.service_id == replication::ServiceId::kScrub)
+    return on_done(replication::CallReply{.payload = encode_empty_export(shard_id)});
   const CallKey key(request.replica, request.service_id, request.payload);
   auto& callbacks = running_calls_[key];
   callbacks.push_back(std::move(on_done));

@@ -123,6 +123,8 @@ WriteGenerator::Write WriteGenerator::draw_list_write(const Partition& partition
   const auto make_write = [&](const std::string& assignment, Edit::Kind kind, int element) {
     return Write{make_update(partition, row, assignment, {Value{element}}), {{kind, row, Field::kList, element}}};
   };
+  if (conditional_element_ != kNull && simulator_.draw_chance(0.7))
+    return make_write("l = l - ?", kRemoveValue, std::exchange(conditional_element_, kNull));
   switch (simulator_.draw_index(features_.contains(Feature::kListEdits) ? 7 : 4)) {
     case 0:
       return {make_update(partition, row, "l = ?", {Value{value}}),
@@ -204,6 +206,8 @@ void WriteGenerator::add_statement(Record& record, Write write, bool is_conditio
   record.call.request.statements.push_back(std::move(write.statement));
   for (const Edit& edit : write.edits) {
     operation.edits.push_back(edit);
+    if (is_conditional && edit.adds_element() && features_.contains(Feature::kDelayedConditions))
+      conditional_element_ = edit.value;
     if (edit.reads_list()) operation.read_fields |= select_field(row, Field::kList);
   }
 }

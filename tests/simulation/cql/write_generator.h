@@ -59,7 +59,8 @@ class WriteGenerator {
   const double ttl_probability_ = draw_probability(Feature::kTtls);
   const double static_probability_ = draw_probability(Feature::kStaticColumns);
   const double timestamp_probability_ = draw_probability(Feature::kExplicitTimestamps);
-  Duration client_clock_error_{};  // Of the current write.
+  Duration client_clock_error_{};    // Of the current write.
+  int conditional_element_ = kNull;  // With kDelayedConditions, the last that a conditional write adds.
   std::map<const Partition*, std::vector<PartitionState>> guesses_;
 };
 
