@@ -331,6 +331,7 @@ void run_driver_scenario(Simulator& simulator) {
   const bool has_epochs = simulator.draw_chance(0.8);
   if (has_epochs) options.max_finalization_time = 0s;
   Cluster cluster(simulator, options);
+  record_own_regions(cluster);
   std::optional<ScheduleKeeper> schedule_keeper;
   if (has_epochs) schedule_keeper.emplace(cluster);
   PairWorkload workload(cluster, has_faults, has_epochs);

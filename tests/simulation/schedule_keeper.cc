@@ -1,8 +1,17 @@
 #include "simulation/schedule_keeper.h"
 
+#include "support/cluster_records.h"
+
 namespace tidemark::simulation {
 
 using namespace std::chrono_literals;
+
+void record_own_regions(Cluster& cluster) {
+  for (const auto& node : cluster.nodes) {
+    if (const uint32_t node_id = to_underlying(node->get_id()); node_id > kReplicaCount)
+      *node->get_disk().record.add_members() = test::make_members(node_id).back();
+  }
+}
 
 void ScheduleKeeper::run_step() {
   cluster_.simulator.schedule_event(cluster_.simulator.draw_duration({}, 60ms), [this] { run_step(); });

@@ -11,7 +11,6 @@
 #include "simulation/fault_injector.h"
 #include "simulation/scenario.h"
 #include "simulation/schedule_keeper.h"
-#include "support/cluster_records.h"
 
 namespace tidemark::simulation::application {
 namespace {
@@ -99,10 +98,8 @@ class Scenario {
     for (const auto& node : cluster_.nodes) {
       node->format_gate.advance_format(workload_.features.contains(Feature::kFormat5) ? format::kFormat5
                                                                                       : format::kNewestFormat);
-      // The clock needs the node's region to tell the local time server from the remote ones.
-      if (const uint32_t node_id = to_underlying(node->get_id()); node_id > kReplicaCount)
-        *node->get_disk().record.add_members() = test::make_members(node_id).back();
     }
+    record_own_regions(cluster_);
   }
 
   std::string run_scenario() {
