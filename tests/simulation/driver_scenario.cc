@@ -38,6 +38,12 @@ struct Pair {
   Call second;
 };
 
+struct TimeServerStop {
+  NodeId node_id{};
+  Duration start_time{};
+  Duration recovery_time{};
+};
+
 DriverOptions draw_driver_options(Simulator& simulator) {
   const Duration max_error = std::array<Duration, 4>{40ms, 1s, 10s, 1h}.at(simulator.draw_index(4));
   return {.stamps_each_attempt = simulator.draw_chance(0.5),
@@ -172,8 +178,7 @@ class PairWorkload {
     const Duration duration = simulator_.draw_duration(10ms, simulator_.draw_chance(0.5) ? 300ms : 3s);
     simulator_.record_event("stop of a hardware clock",
                             fmt::format("node {} for {} ms", to_underlying(node.get_id()), duration / 1ms));
-    if (to_underlying(node.get_id()) <= kReplicaCount)
-      time_server_stops_.emplace_back(simulator_.get_time(), simulator_.get_time() + duration);
+    if (to_underlying(node.get_id()) <= kReplicaCount) record_time_server_stop(node.get_id(), duration);
     simulator_.schedule_event(duration, [&node, start_time = node.get_boot()->process.get_time()] {
       node.get_boot()->stopped_duration += node.get_boot()->process.get_time() - start_time;
       node.set_paused(false);
@@ -257,10 +262,19 @@ class PairWorkload {
         });
   }
 
+  void record_time_server_stop(NodeId node_id, Duration duration) {
+    const Duration now = simulator_.get_time();
+    // A stop of the majority sets the cluster time back, and the third server then takes minutes to slew to it.
+    const bool is_majority = std::ranges::any_of(time_server_stops_, [&](const TimeServerStop& other) {
+      return other.node_id != node_id && now < other.recovery_time;
+    });
+    time_server_stops_.push_back({node_id, now, is_majority ? Duration::max() : now + duration + kStopRecoveryTime});
+  }
+
   [[nodiscard]] bool follows_time_server_stop(const Call& call) const {
     return std::ranges::any_of(call.attempts, [this](const Attempt& attempt) {
-      return attempt.version && std::ranges::any_of(time_server_stops_, [&attempt](const auto& stop) {
-               return stop.first <= attempt.arrival_time && attempt.arrival_time < stop.second + kStopRecoveryTime;
+      return attempt.version && std::ranges::any_of(time_server_stops_, [&attempt](const TimeServerStop& stop) {
+               return stop.start_time <= attempt.arrival_time && attempt.arrival_time < stop.recovery_time;
              });
     });
   }
@@ -301,7 +315,7 @@ class PairWorkload {
   const bool stops_clocks_ = has_epochs_ && simulator_.draw_chance(0.6);
   const bool stops_all_clocks_ = stops_clocks_ && simulator_.draw_chance(0.5);
   const double clock_fault_probability_ = simulator_.draw_chance(0.5) ? 0.01 : 0.05;
-  std::vector<std::pair<Duration, Duration>> time_server_stops_;  // Their start and end times.
+  std::vector<TimeServerStop> time_server_stops_;
   bool is_running_ = false;
   bool has_node_faults_ = false;
   std::deque<Driver> drivers_;
