@@ -171,10 +171,11 @@ StoreState& LifecycleJournal::change_state(const StoreName& store_name) {
 absl::Status LifecycleJournal::sync_changes() {
   const MutexLock lock(write_mutex_);
   TIDEMARK_RETURN_IF_ERROR(write_changes());
-  // Each boot starts a segment, so the compaction releases all that were found damaged.
+  // Each boot starts a segment, so the compaction releases all that were found damaged. Until the restoration, only
+  // those tell the next boot that entries are missing.
   const bool removes_damage = has_lost_entries_ && is_restored_;
-  if (removes_damage ||
-      log_->get_end_position() - log_->get_begin_position() > 2 * snapshot_bytes_ + compaction_slack_bytes_) {
+  const uint64_t size_bytes = log_->get_end_position() - log_->get_begin_position();
+  if (removes_damage || (!has_lost_entries_ && size_bytes > 2 * snapshot_bytes_ + compaction_slack_bytes_)) {
     // The changes are durable, so a full disk only postpones the compaction.
     const absl::Status status = compact_journal();
     if (!absl::IsResourceExhausted(status)) TIDEMARK_RETURN_IF_ERROR(status);

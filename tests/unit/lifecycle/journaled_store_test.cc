@@ -308,6 +308,30 @@ TEST_F(JournaledStoreTest, QueuedReclamationSparesTheShardsNextCopy) {
   EXPECT_THAT(node.check_node().stores_with_data, ElementsAre(store_name));
 }
 
+// K1701. Only the damaged record tells the next start that entries are missing.
+TEST_F(JournaledStoreTest, KeepsDamagedRecordUntilLostEntriesAreRestored) {
+  constexpr LogPosition kFirstSegmentPosition = 2 * storage::kBlockBytes;
+  constexpr uint64_t kFirstEntryOffset = 36;
+  node.apply_to_both_shards(make_row_mutation(kImported));
+  ASSERT_TRUE(node.journal->sync_changes().ok());
+  ASSERT_TRUE(node.flush_rows().ok());
+  disk.flip_byte("/journal/" + storage::get_segment_name(kFirstSegmentPosition), kFirstEntryOffset);
+  ASSERT_TRUE(node.start_node().ok());
+  ASSERT_EQ(node.journal->get_state(kImported).creation, CreationState::kAbsent);
+  for (StoreName store_name = kTruncated; store_name.generation <= 20; ++store_name.generation) {
+    node.apply_to_both_shards(make_row_mutation(store_name));
+    ASSERT_TRUE(node.journal->sync_changes().ok());  // Exceeds compaction_slack_bytes.
+  }
+
+  ASSERT_TRUE(node.start_node().ok());
+  EXPECT_THAT(node.check_node(UnexplainedData::kQuarantine).problems, IsEmpty());
+  node.journal->record_restoration();
+  ASSERT_TRUE(node.journal->sync_changes().ok());
+  ASSERT_TRUE(node.start_node().ok());
+  EXPECT_FALSE(node.journal->has_lost_entries());
+  EXPECT_THAT(node.check_node().problems, IsEmpty());
+}
+
 TEST_F(JournaledStoreTest, KeepsChangesWhileDiskIsFull) {
   disk.set_capacity(disk.get_used_bytes());
   node.apply_to_both_shards(make_row_mutation(kDropped));
