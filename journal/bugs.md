@@ -735,7 +735,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1671](bugs/K1671-slow-replica-fails-claimed-backlog.md) | Part of a backlog without timestamps fails beside a slow replica or on one counter | partly fixed | `UncertainArrivalTest.SlowThirdReplicaDoesNotDelayWrite` |
 | [K1780](bugs/K1780-link-faster-than-floor.md) | A lagging client's write can lose on a link that is faster than the link floor | open | `OpenClockBugTest.LaggingWriteBeatsAcknowledgedOneOnAsymmetricLinks` |
 | [K1781](bugs/K1781-new-call-joins-equal-write.md) | A new call with an earlier write's timestamp and changes can lose to a write of the meantime | open | `OpenOrderBugTest.CallThatRepeatsEarlierTimestampBeatsAcknowledgedWrite` |
-| [K1782](bugs/K1782-cluster-time-resumes-behind.md) | TTLs end late after a power loss of all nodes beside a wall clock that is behind | open | `OpenClockBugTest.ClusterTimeCountsOutageBesideOneLaggingWallClock` |
+| [K1782](bugs/K1782-cluster-time-resumes-behind.md) | TTLs end late after a power loss of all nodes beside a wall clock that is behind | partly fixed | `OpenClockBugTest.ClusterTimeCountsOutageBesideOneLaggingWallClock` |
 | [K1783](bugs/K1783-hot-tenant-raises-other-latency.md) | A tenant that overloads a shard raises other tenants' latency | open | None |
 | [K1790](bugs/K1790-fresh-build-lacks-generated-header.md) | A fresh build can fail for a missing generated header | fixed | `ninja -t missingdeps` in `make lint` |
 | [K1791](bugs/K1791-refuted-batch-shows-regular-columns.md) | A refuted batch with a partition deletion shows regular columns | fixed | `tests/integration/test_conditional_writes.py::test_refuted_batch_shows_regular_columns_only_if_it_names_rows` |
@@ -750,3 +750,5 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1763](bugs/K1763-write-behind-unprepared-use.md) | A write behind a prepared USE that gets Unprepared enters the previous keyspace | open | `PipeliningTest.WriteBehindAnUnpreparedUseEntersNoOtherKeyspace` |
 | [K1740](bugs/K1740-discard-after-damaged-temporary-copy.md) | `recover --discard-exported` deletes an intact copy whose export is damaged | fixed | `tests/regression/recovery/test_export.py::test_export_with_damage_of_its_own_permits_no_discard` |
 | [K1741](bugs/K1741-space-check-uses-cluster-mean.md) | `node replace` accepts a spare that is too small for a node with large partitions | fixed | `RebalanceTest.ReplacementNeedsSpaceForTheStoreOfItsSource` |
+| [K1700](bugs/K1700-late-write-after-short-clock-stop.md) | After a short stop of a time server's hardware clock, a lagging client's write loses | open | `ClockFaultTest.WriteOfLaggingClientWinsAfterShortClockStop` |
+| [K1701](bugs/K1701-compaction-hides-journal-damage.md) | A compaction hides the damage of the lifecycle journal, and intact stores are quarantined | fixed | `JournaledStoreTest.KeepsDamagedRecordUntilLostEntriesAreRestored` |

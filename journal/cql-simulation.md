@@ -79,8 +79,8 @@ These cost availability, not a right answer.
 ## Not covered
 
 Several event loops per node, nodes of release 0.5 (format 4 runs with this release's code), types other than `int` and `list<int>`, partitions that take several reads, steps of a client's clock, schema events and
-memory limits. `DROP KEYSPACE` and `DROP ROLE` (`--with tenant_removal`) run without `USE`, history, `USING TIMESTAMP` and equal calls: the model orders a
-backdated write before an earlier drop, and so reported 9 of 150 seeds with `USING TIMESTAMP`. Before the first timestamp epoch, and so in format 4, overlapping plain writes of different clients that are stamped within 150 ms
+memory limits. `DROP KEYSPACE` and `DROP ROLE` (`--with tenant_removal`) run without `USE`, history and equal calls.
+`USING TIMESTAMP` runs beside those, but not beside `TRUNCATE` or `DROP TABLE`. Before the first timestamp epoch, and so in format 4, overlapping plain writes of different clients that are stamped within 150 ms
 may have either order, since the nodes measure their constants separately.
 
 ## Findings

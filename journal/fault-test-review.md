@@ -302,7 +302,7 @@ A run of random seeds found one violation that concerns none of these rows. In `
 a client whose clock is 1.9 s behind writes a cell with a TTL of 1 s after an outage. A read returns it 1.5 s after
 the expiry that its timestamp gives. After a power loss of all nodes, with one wall clock 28 s behind, the cluster time had resumed 2.18 s behind the true time, as a replay
 with a print of both showed. So that client's clock was 0.24 s ahead of the cluster time, and the cell had lived for 0.4 s of it. [Expiry follows the cluster time](../docs/clock.md),
-whereas `Promises::may_be_live` compares true times and allows no such lag. This seed has had another history since. The model [now allows that lag](#the-remaining-weak-checks-of-release-06).
+whereas `Promises::may_be_live` compares true times and allows no such lag. This seed has had another history since. This is [K1782](bugs/K1782-cluster-time-resumes-behind.md).
 
 ### Tests of the speed work
 
@@ -406,8 +406,38 @@ The same model read the last two changes of `test_uncertain_arrival.py` before `
 ### Two planted bugs that the random seeds no longer catch
 
 At `fe2f3d2a`, random seeds caught "ordering a resend after its predecessor" (`driver`) and "undoing a later removal from a list (F8)" (`cql`). At `909f5bad`, 5,000 seeds caught neither.
-Scripted tests catch both, and `planted_bugs.py` now runs those. **That is weaker**: it no longer shows that the random scenarios reach these two cases, and the first is now caught by its effect on the retry throttle, not on the order.
-The cause is not traced. Candidates are the wider excuse of [K1502](bugs/K1502-driver-scenario-has-old-timely-age.md), the new rule that the seed must pass without the planted bug, and fixes that cover the same cases a second time.
+Random seeds catch both again. The reports of `fe2f3d2a` are lost and were not replayed, so they may have been seeds that also failed without the planted bug.
+
+| Planted bug | Why it was missed | Now |
+| --- | --- | --- |
+| The resend | It raised the resend's minimum version. Since format 5, a timestamp alone determines the version, so the mutant only disables the retry throttle. 1,500 seeds passed. | A mutant that dates a resend by its predecessor's timestamp failed 3 of the first 24 seeds. The old one keeps its scripted test, under another name. |
+| F8 | The schedule is rare, and no other check masks it. In 400 seeds the check refused 17 operations, of which 14 may have followed forgotten barriers. The mutant passed 600 seeds. | The feature `delayed_conditions` stalls conditional writes and removes their elements meanwhile. The mutant failed 3 of 300 seeds, which pass without it. |
+
+### The simulation's checks before release 0.7
+
+A model that wrote none of these checks made the changes. They have had no second reader.
+
+| Check | Outcome |
+| --- | --- |
+| Any lost connection excused its call, since `cca79246` | **Restored, and stricter.** A running server may close a connection only after a transient error of a `USE`, which needs its own excuse. Any other close is a violation, also in a fault and if the call then succeeds. A lost connection or a stalled response no longer excuses an error in a call's only attempt. |
+| `may_be_live` allowed up to 90 s after two time servers had crashed | **Restored** to 450 ms. What that hid is [K1782](bugs/K1782-cluster-time-resumes-behind.md), which now fails a seed that reaches it. |
+| P6 after stops of all clocks (`driver`) | **Narrowed**, and stands for [K1700](bugs/K1700-late-write-after-short-clock-stop.md). It is waived for 4 s after a stop of a time server, and for good only once two servers' stops have overlapped so. A stop of another node excuses nothing. Seeds that stop only the first node still have no waiver: with such stops in every seed, 1 of 1,000 met K1700. |
+| δ for a request without a timestamp | Kept, for [K660](bugs/K660-falling-constant-widens-removal.md) and K1782. The measured lag can only lower the injected bound. |
+| A refuted condition has no position; decreasing timestamps on one connection | Kept, for [L15](bugs/L15-refutation-shows-writes-out-of-order.md) and [K1781](bugs/K1781-new-call-joins-equal-write.md). The model's other exemptions permit only histories with the same data, and stand for no bug. |
+| Faults of two nodes excuse every transient failure until convergence; TTLs may be 450 ms off after a fault | **Not narrowed.** The faults of a seed lie within 12 s, and a recovery may take 30 s, so an end of the excuse would change little. No document states the 450 ms. |
+| One undecided partition per run | **Not restored.** It is a limit of the search, and stands for no bug. Of 27,918 partitions, none was undecided. |
+| Damage on two replicas beside other faults | **Not restored**, for [K9](bugs/K9-blocked-repair.md). In a trial of 1,000 such seeds, two ended with a replica that still waited for its snapshot. A third failure was [K1701](bugs/K1701-compaction-hides-journal-damage.md). None had a wrong answer. |
+| `PacedRecoveryTest` was not shown to detect K241 | It now has a planted bug, the window without the overhead of its writes. |
+| The ledger of `accident` bypasses the export's code | **Not restored.** The simulation has no RocksDB directory. |
+
+| Failing seed, on `c17a1c3f` | Diagnosis |
+| --- | --- |
+| `cql` 409, with the features of `simulation_cql_arrival_seeds` | **The model.** The connection was reset between `Unprepared` and the repetition, which no attempt recorded. |
+| `cql` 476, likewise | **The simulation.** Its absent shards gave a malformed answer to the search of a slow `TRUNCATE` or `DROP`, so every such statement was cancelled, and the search's success was never checked. They now answer as empty shards. |
+| `cql` 600114, with `equal_timestamps,pipelining,retries` | **[K1273](bugs/K1273-overlapping-attempt-undoes-tied-write.md).** After `Unprepared`, a speculative attempt followed the next write with its timestamp on two other connections, before that had committed. |
+| `tenant_removal` with `USING TIMESTAMP` | **The model.** It ordered a backdated write before an earlier drop. Explicit timestamps now order only writes that no removal separates. 150 seeds passed. |
+| `driver` 999, without the waiver | **The product**: K1700. |
+| `driver` 171005063 | **The simulation.** A write that was 14 ms old counted as late. Nodes that are no time servers lacked their own region, and so the link floor, as they once did in `cql`. |
 
 ### The Python checks against release 0.6
 
