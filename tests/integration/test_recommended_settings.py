@@ -28,7 +28,6 @@ EAST_INDEXES = (0, 3)
 WAN_DELAY_MILLIS = 230
 # Below every timeout and heartbeat of the clients, so that only the node's answer could end a wait for it earlier.
 BLOCKED_SECONDS = 25
-RUST_BLOCKED_SECONDS = 9
 NEW_STATEMENT_COUNT = 12
 ISOLATED_TEXT_COUNT = 4
 PIPELINE_COUNT = 4
@@ -54,6 +53,12 @@ def session(new_cluster: LocalCluster) -> Session:
     session.execute(f"CREATE KEYSPACE app WITH replication = {REPLICATION}")
     session.execute("CREATE TABLE app.parcels (depot int, id int, PRIMARY KEY (depot, id))")
     return session
+
+
+@pytest.fixture
+def default_keepalive(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The recommended keepalive of the Rust client would end a wait for a paused node before the tests' limits."""
+    monkeypatch.setenv("USES_DEFAULT_KEEPALIVE", "1")
 
 
 def generate_keys(cluster: LocalCluster, session: Session, index: int) -> Iterator[int]:
@@ -99,6 +104,7 @@ def test_slow_pages_return_each_row_once(new_cluster: LocalCluster, session: Ses
         check_parcels({**execute_in_all(clients, "read", 0, SELECT), "node stream": streamed_answer})
 
 
+@pytest.mark.usefixtures("default_keepalive")
 def test_paused_node_fails_no_page_and_no_write(new_cluster: LocalCluster, session: Session) -> None:
     depot = next(generate_keys(new_cluster, session, 0))
     insert_parcels(session, depot)
@@ -116,14 +122,11 @@ def execute_unless_blocked(
     """As execute_in_all, but a client without an answer after BLOCKED_SECONDS has the answer "blocked"."""
     for client in clients.values():
         client.send_command(command, key, statement)
-    start_time = time.monotonic()
-    answers = {}
-    for language, client in sorted(clients.items(), key=lambda item: item[0] != "rust"):
-        deadline = start_time + (RUST_BLOCKED_SECONDS if language == "rust" else BLOCKED_SECONDS)
-        answers[language] = (
-            client.read_answer() if client.has_answer(max(0, deadline - time.monotonic())) else "blocked"
-        )
-    return answers
+    deadline = time.monotonic() + BLOCKED_SECONDS
+    return {
+        language: client.read_answer() if client.has_answer(max(0, deadline - time.monotonic())) else "blocked"
+        for language, client in clients.items()
+    }
 
 
 def test_rust_session_starts_beside_paused_node(new_cluster: LocalCluster, session: Session) -> None:
