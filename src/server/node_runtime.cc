@@ -253,15 +253,17 @@ absl::Status NodeRuntime::start_admin_server(WaitingEndpoint& waiting_endpoint) 
                       .catalog_cache = catalog_cache_};
   for (size_t index = 0; index < services_.size(); ++index) {
     LoopServices& services = *services_[index];
-    handles.loops.push_back({.loop = services.loop,
-                             .transport = network_->get_transport(index),
-                             .shard_host = *services.shard_host,
-                             .router = services.router,
-                             .scrubber = services.scrubber,
-                             .session_host = services.session_host,
-                             .catalog = services.statements.catalog_host->get_catalog(),
-                             .database = services.statements.database,
-                             .clients = services.clients});
+    handles.loops.push_back(
+        {.loop = services.loop,
+         .transport = network_->get_transport(index),
+         .list_unreachable_nodes = [this, index] { return network_->list_unreachable_nodes(index); },
+         .shard_host = *services.shard_host,
+         .router = services.router,
+         .scrubber = services.scrubber,
+         .session_host = services.session_host,
+         .catalog = services.statements.catalog_host->get_catalog(),
+         .database = services.statements.database,
+         .clients = services.clients});
   }
   handles_ = std::make_unique<NodeHandles>(std::move(handles));
   TIDEMARK_ASSIGN_OR_RETURN(admin_server_, AdminServer::start_server(*handles_, waiting_endpoint.release_server()));

@@ -31,6 +31,8 @@ class PeerLink final : private PeerConnectionObserver {
   bool send_frame(const Frame& frame);
 
   LinkStatus get_status();
+  // Does not count as a use. Only a link in use pings its peer, so the silence of any other may be outdated.
+  [[nodiscard]] bool is_known_down() const { return is_down() && (sending_ == nullptr || is_in_use()); }
 
   // Takes over a detached connection whose hello was accepted, and replies to it.
   void adopt_connection(std::unique_ptr<PeerConnection> connection);

@@ -85,6 +85,15 @@ class PeerNetwork::LoopTransport final : public Transport {
     return get_link(node_id, LinkChannel::kLive).get_status();
   }
 
+  [[nodiscard]] std::vector<NodeId> list_unreachable_nodes() const {
+    std::vector<NodeId> node_ids;
+    for (const auto& [key, link] : links_) {
+      if (static_cast<uint8_t>(key) == to_underlying(LinkChannel::kLive) && link->is_known_down())
+        node_ids.push_back(static_cast<NodeId>(key >> 8));
+    }
+    return node_ids;
+  }
+
   void adopt_connection(AcceptedConnection accepted) {
     get_link(accepted.sender_id, accepted.channel).adopt_connection(std::move(accepted.connection));
   }
@@ -238,5 +247,9 @@ void PeerNetwork::create_acceptor() {
 }
 
 Transport& PeerNetwork::get_transport(size_t loop_index) { return *transports_[loop_index]; }
+
+std::vector<NodeId> PeerNetwork::list_unreachable_nodes(size_t loop_index) const {
+  return transports_[loop_index]->list_unreachable_nodes();
+}
 
 }  // namespace tidemark::net

@@ -41,6 +41,8 @@ class PeerNetwork {
 
   [[nodiscard]] PeerDirectory& get_directory() { return directory_; }
   [[nodiscard]] Transport& get_transport(size_t loop_index);
+  // Call on that loop. Returns the nodes whose recently used live links are down. Unlike get_link_status, dials none.
+  [[nodiscard]] std::vector<NodeId> list_unreachable_nodes(size_t loop_index) const;
 
  private:
   class LoopTransport;

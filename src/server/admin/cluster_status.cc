@@ -158,6 +158,14 @@ void add_faulty_links(const ReportIndex& index, ClusterStatus& status) {
         links.emplace(std::min(server.node_id(), node.node_id()), std::max(server.node_id(), node.node_id()));
     }
   }
+  std::set<std::pair<uint32_t, uint32_t>> cut_links;
+  for (const NodeStatus& node : status.nodes()) {
+    if (node.voting_replica_count() == 0) continue;
+    for (const uint32_t coordinator_id : index.list_cut_off_coordinators(node.node_id()))
+      cut_links.emplace(std::min(coordinator_id, node.node_id()), std::max(coordinator_id, node.node_id()));
+  }
+  if (!cut_links.empty()) status.set_tolerated_failure_count(std::min(status.tolerated_failure_count(), 0));
+  links.insert(cut_links.begin(), cut_links.end());
   for (const auto& [lower_id, higher_id] : links) {
     if (const double millis = index.get_round_trip_millis(lower_id, higher_id);
         millis >= kSlowRoundTripMillis && index.are_connected(lower_id, higher_id)) {
@@ -167,7 +175,8 @@ void add_faulty_links(const ReportIndex& index, ClusterStatus& status) {
       link.set_round_trip_millis(millis);
     }
     const bool are_running = index.find_report(lower_id) != nullptr && index.find_report(higher_id) != nullptr;
-    if (!are_running || index.are_connected(lower_id, higher_id)) continue;
+    if (!are_running || (index.are_connected(lower_id, higher_id) && !cut_links.contains({lower_id, higher_id})))
+      continue;
     DownLink& link = *status.add_down_links();
     link.set_lower_node_id(lower_id);
     link.set_higher_node_id(higher_id);

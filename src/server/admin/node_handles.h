@@ -29,6 +29,7 @@ class NodeMonitor;
 struct LoopHandles {
   net::EventLoop& loop;
   Transport& transport;
+  std::function<std::vector<NodeId>()> list_unreachable_nodes;  // See net::PeerNetwork.
   replication::ShardHost& shard_host;
   replication::ShardClient& router;  // Reaches all shards.
   cluster::Scrubber& scrubber;

@@ -125,6 +125,10 @@ class NodeMonitor::LoopSampler {
         describe_link(assignment.placement[other], links[assignment.placement[other]]);
       }
     }
+    for (const NodeId other_id : handles_.list_unreachable_nodes()) {
+      if (!absl::c_linear_search(report.unreachable_node_ids(), to_underlying(other_id)))
+        report.add_unreachable_node_ids(to_underlying(other_id));
+    }
     for (const auto& [shard_id, history] : replicas_) {
       if (!voting_shard_ids.contains(shard_id) &&
           cluster::get_assignment(record, shard_id).get_assignee(region) != node_id) {

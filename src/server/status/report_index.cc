@@ -29,7 +29,12 @@ ReportIndex::ReportIndex(const cluster::ClusterRecord& record, const std::vector
   }
   for (const cluster::Member& member : record.members()) {
     const NodeReport* report = find_report(member.node_id());
-    if (report != nullptr) add_replicas(record, member.region(), *report);
+    if (report == nullptr) continue;
+    add_replicas(record, member.region(), *report);
+    if (!report->unready_reason().empty() || is_isolated(member.node_id())) continue;
+    for (const uint32_t node_id : report->unreachable_node_ids()) {
+      if (reports_.contains(node_id)) cut_off_coordinator_ids_[node_id].push_back(member.node_id());
+    }
   }
 }
 
@@ -77,6 +82,11 @@ const NodeReport* ReportIndex::find_report(uint32_t node_id) const {
 bool ReportIndex::are_connected(uint32_t first_id, uint32_t second_id) const {
   return reports_.contains(first_id) && reports_.contains(second_id) && !down_links_.contains({first_id, second_id}) &&
          !down_links_.contains({second_id, first_id});
+}
+
+std::span<const uint32_t> ReportIndex::list_cut_off_coordinators(uint32_t node_id) const {
+  const auto found = cut_off_coordinator_ids_.find(node_id);
+  return found == cut_off_coordinator_ids_.end() ? std::span<const uint32_t>() : found->second;
 }
 
 bool ReportIndex::is_reached_by_peer(uint32_t node_id) const {

@@ -5,6 +5,7 @@
 #include <absl/status/statusor.h>
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "cluster/cluster_record.h"
@@ -31,6 +32,10 @@ class ReportIndex {
 
   // Whether both nodes run, and neither reports that the other does not answer.
   [[nodiscard]] bool are_connected(uint32_t first_id, uint32_t second_id) const;
+
+  // Returns the ready nodes that are not isolated, and whose requests cannot reach the running node `node_id`. Such a
+  // coordinator needs both other replicas of that node's shards.
+  [[nodiscard]] std::span<const uint32_t> list_cut_off_coordinators(uint32_t node_id) const;
 
   // Whether a running node that shares a shard with `node_id` gets answers from it.
   [[nodiscard]] bool is_reached_by_peer(uint32_t node_id) const;
@@ -61,6 +66,7 @@ class ReportIndex {
   absl::flat_hash_map<uint32_t, const NodeReport*> reports_;
   absl::flat_hash_set<std::pair<uint32_t, uint32_t>> down_links_;  // The observer, then the other node.
   absl::flat_hash_map<uint32_t, size_t> silence_counts_;           // How many nodes' gossip each node does not answer.
+  absl::flat_hash_map<uint32_t, std::vector<uint32_t>> cut_off_coordinator_ids_;    // By the unreachable node.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, uint32_t> round_trip_micros_;  // By the lower id, then the higher.
   std::vector<std::array<Replica, kReplicaCount>> shards_;
 };

@@ -62,6 +62,21 @@ void check_shard(const ReportIndex& index, const NodesById& nodes, size_t shard)
   }
 }
 
+// A coordinator needs two replicas for a quorum, whether or not it holds the shard.
+void check_coordinators(const ReportIndex& index, const NodesById& nodes, size_t shard) {
+  const auto& replicas = index.get_replicas(shard);
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    for (const uint32_t coordinator_id : index.list_cut_off_coordinators(replicas[region].node_id)) {
+      for (const RegionIndex other : replication::get_other_regions(region)) {
+        NodeStatus& node = *nodes.at(replicas[other].node_id);
+        if (node.node_id() == coordinator_id || !node.stop_blocker().empty()) continue;
+        block_stop(node, fmt::format("shard {} would depend on node {}, which node {} cannot reach", shard,
+                                     replicas[region].node_id, coordinator_id));
+      }
+    }
+  }
+}
+
 void check_time_servers(const google::protobuf::RepeatedField<uint32_t>& server_ids, const ReportIndex& index,
                         const NodesById& nodes) {
   for (const auto& [observer_id, observer] : nodes) {
@@ -101,6 +116,7 @@ void check_node_stops(const cluster::ClusterRecord& record, const ReportIndex& i
   for (int shard = 0; shard < record.shards_size(); ++shard) check_shard(index, nodes, shard);
   check_time_servers(record.time_servers().node_ids(), index, nodes);
   if (record.time_servers().is_joint()) check_time_servers(record.time_servers().next_node_ids(), index, nodes);
+  for (int shard = 0; shard < record.shards_size(); ++shard) check_coordinators(index, nodes, shard);
   for (NodeStatus& node : *status.mutable_nodes()) {
     check_client_failures(status.traffic(), node);
     node.set_can_stop(node.stop_blocker().empty());

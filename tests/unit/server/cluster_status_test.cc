@@ -1,5 +1,6 @@
 #include "server/admin/cluster_status.h"
 
+#include <absl/algorithm/container.h>
 #include <gmock/gmock.h>
 
 #include "server/admin/status_page.h"
@@ -229,6 +230,21 @@ TEST(ClusterStatusTest, HandoverIsHealthyUntilItTimesOutButPermitsNoStop) {
   source.add_handed_over_shards(0);
   cluster.cut_link(5 - source_id, cluster.record.shards(0).node_ids(1));
   EXPECT_EQ(cluster.get_status().shards(0).voting_node_ids_size(), 2);
+}
+
+// K1742. Nodes 1 and 4 are in one region, and so share no shard.
+TEST(ClusterStatusTest, CutBetweenACoordinatorAndAReplicaPermitsNoStopOfItsPeers) {
+  Reports cluster(6);
+  cluster.reports[0]->add_unreachable_node_ids(4);
+  const ClusterStatus status = cluster.get_status();
+  EXPECT_EQ(status.health(), kDegraded);
+  EXPECT_THAT(status.problems(), testing::Contains(HasSubstr("nodes 1-4")));
+  for (const NodeStatus& node : status.nodes()) {
+    const bool shares_shard = absl::c_any_of(status.shards(), [&](const ShardStatus& shard) {
+      return node.node_id() != 4 && shard.node_ids(0) == 4 && absl::c_linear_search(shard.node_ids(), node.node_id());
+    });
+    EXPECT_EQ(node.can_stop(), !shares_shard) << node.node_id() << ": " << node.stop_blocker();
+  }
 }
 
 TEST(ClusterStatusTest, LagIgnoresTheOutdatedViewOfDisconnectedPeer) {
