@@ -752,3 +752,4 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1741](bugs/K1741-space-check-uses-cluster-mean.md) | `node replace` accepts a spare that is too small for a node with large partitions | fixed | `RebalanceTest.ReplacementNeedsSpaceForTheStoreOfItsSource` |
 | [K1700](bugs/K1700-late-write-after-short-clock-stop.md) | After a short stop of a time server's hardware clock, a lagging client's write loses | open | `ClockFaultTest.WriteOfLaggingClientWinsAfterShortClockStop` |
 | [K1701](bugs/K1701-compaction-hides-journal-damage.md) | A compaction hides the damage of the lifecycle journal, and intact stores are quarantined | fixed | `JournaledStoreTest.KeepsDamagedRecordUntilLostEntriesAreRestored` |
+| [K1742](bugs/K1742-stop-check-ignores-coordinator-links.md) | `status` misses a cut link inside a region, and `--can-stop` then permits a stop that fails requests | fixed | `ClusterStatusTest.CutBetweenACoordinatorAndAReplicaPermitsNoStopOfItsPeers` |

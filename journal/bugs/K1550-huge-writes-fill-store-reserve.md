@@ -7,6 +7,7 @@
 ## Symptom
 
 At 256 MiB, beside updates of 350 rows under a key of 30,000 bytes, 7 of 526 requests of another tenant got `Overloaded`, and about 6% if the rows held counters. With 60 rows, none of 822 did.
+Beside updates of 40,000 counter rows with short keys, 4 to 13% did, and 2 of 441 at 2,048 MiB; release 0.6 had 21 of 216.
 
 ## Cause
 
