@@ -17,7 +17,7 @@ the keepalive ends the wait: 30 s of interval and 30 s of timeout. The server ca
 
 The recommended settings send a keepalive every 2 s, with a timeout of 10 s. That is above the 7 s in which a node answers any request.
 
-The test of K1238 relied on a keepalive above its limit of 25 s, so its limit for Rust is now 9 s.
+The two tests of calls beside a paused node keep the default keepalive, because the shorter one would hide a blocked call from them.
 
 ## Cost
 

@@ -141,6 +141,7 @@ def test_rust_session_starts_beside_paused_node(new_cluster: LocalCluster, sessi
 
 
 @pytest.mark.parametrize("paused_index", [0, 2], ids=["contact node", "other region"])
+@pytest.mark.usefixtures("default_keepalive")
 def test_new_statements_complete_beside_paused_node(
     new_cluster: LocalCluster, session: Session, paused_index: int
 ) -> None:

@@ -9,6 +9,7 @@ use settings::{SharedStatement, configure_session, execute_statement, prepare_st
 use std::collections::HashMap;
 use std::error::Error;
 use std::sync::Arc;
+use std::time::Duration;
 
 async fn execute_command(
     session: &Arc<Session>,
@@ -43,7 +44,11 @@ async fn execute_command(
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().collect();
     let builder = SessionBuilder::new().known_node(format!("{}:{}", arguments[1], arguments[2]));
-    let session = Arc::new(configure_session(builder).build().await?);
+    let mut builder = configure_session(builder);
+    if std::env::var_os("USES_DEFAULT_KEEPALIVE").is_some() {
+        builder = builder.keepalive_interval(Duration::from_secs(30)).keepalive_timeout(Duration::from_secs(30));
+    }
+    let session = Arc::new(builder.build().await?);
     let mut statements = HashMap::new();
     while let Some(line) = tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await? {
         let output = execute_command(&session, &mut statements, &line?).await;
