@@ -35,7 +35,9 @@ bool SendOrderTracker::is_sent_later(const Version& version, const clock::Assign
     return false;
   }
   const Write* write = find_write(writes_, version);
-  return write != nullptr && (!write->has_timestamp || write->connection_id == assigned.start.connection_id);
+  if (write != nullptr) return !write->has_timestamp || write->connection_id == assigned.start.connection_id;
+  // A timely write can be checked as a late one after its wait, when the next ones of its connection have been sent.
+  return version.clock_micros > assigned.version.clock_micros && has_same_connection(version, assigned);
 }
 
 bool SendOrderTracker::has_same_connection(const Version& version, const clock::AssignedVersion& assigned) const {
