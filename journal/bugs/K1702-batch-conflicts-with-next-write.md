@@ -1,7 +1,7 @@
 # K1702: After a change of the default TTL, a logged batch conflicts with the next write of its connection
 
 - **State:** fixed
-- **Found by:** the `cql` simulation, in 2 of about 1,500 fresh seeds of `c17a1c3f` and its successors
+- **Found by:** the `cql` simulation, in 2 of 4,340 fresh seeds
 - **Test:** `DefaultTtlChangeTest.BatchSucceedsBeforeNextWriteOfItsConnection`
 
 ## Symptom
