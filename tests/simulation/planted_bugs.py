@@ -174,7 +174,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "taking a stalled attempt on another connection for a successor",
         "src/coordination/send_order.cc",
-        "(!write->has_timestamp || write->connection_id == assigned.start.connection_id)",
+        "!write->has_timestamp || write->connection_id == assigned.start.connection_id",
         "true",
         ScriptedTests("LateWriteTest.*"),
     ),
