@@ -34,19 +34,30 @@ def test_export_is_complete_after_a_restart(new_cluster: LocalCluster, tmp_path:
     }
     new_cluster.drain_nodes(3)
     log_path = tmp_path / "cqlsh.log"
-    with (
-        log_path.open("w") as log,
-        subprocess.Popen(
-            ["sh", "-c", command], stdout=log, stderr=log, cwd=tmp_path, env=environment, start_new_session=True
-        ) as export,
-    ):
-        try:
-            wait_until(lambda: "permanently given up" in log_path.read_text(), "an attempt has omitted a range")
-            new_cluster.restart_nodes(3)
-            assert export.wait(timeout=180) == 0
-        finally:
-            if export.poll() is None:
-                os.killpg(export.pid, signal.SIGKILL)
+
+    def export_across_restart() -> bool:
+        """Returns false if the first attempt was complete, which it is if DOWN arrives while cqlsh starts."""
+        with (
+            log_path.open("w") as log,
+            subprocess.Popen(
+                ["sh", "-c", command], stdout=log, stderr=log, cwd=tmp_path, env=environment, start_new_session=True
+            ) as export,
+        ):
+            try:
+                wait_until(lambda: has_omitted_range() or export.poll() is not None, "an attempt has omitted a range")
+                if not has_omitted_range():
+                    return False
+                new_cluster.restart_nodes(3)
+                assert export.wait(timeout=180) == 0
+                return True
+            finally:
+                if export.poll() is None:
+                    os.killpg(export.pid, signal.SIGKILL)
+
+    def has_omitted_range() -> bool:
+        return "permanently given up" in log_path.read_text()
+
+    assert export_across_restart() or export_across_restart()
     assert sorted((tmp_path / "items.csv").read_text().split()) == sorted(f"{key},value" for key in SHARD_KEYS)
 
 
@@ -64,8 +75,9 @@ def test_plain_export_is_complete_beside_stopped_node(new_cluster: LocalCluster,
         )
         return (tmp_path / "items.csv").read_text().split()
 
-    rows = wait_until(export_rows, "an export has rows", ignored_errors=(FileNotFoundError,))
-    check_promise(len(rows), len(SHARD_KEYS), "DRIVER.2: the number of exported rows")
+    for _ in range(2):  # An export is complete if DOWN arrives while cqlsh starts.
+        rows = wait_until(export_rows, "an export has rows", ignored_errors=(FileNotFoundError,))
+        check_promise(len(rows), len(SHARD_KEYS), "DRIVER.2: the number of exported rows")
 
 
 def set_default_java_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -100,5 +112,6 @@ def test_plain_java_schema_change_meets_the_default_timeout(
         for trial in range(MAX_TRIAL_COUNT):
             new_cluster.kill_nodes(2)
             answer = clients["java"].execute_command("execute-text", 0, f"ALTER TYPE app.address ADD line_{trial} text")
+            assert answer == "ok" or "DriverTimeoutException" in answer, answer
             check_promise("DriverTimeoutException" in answer, False, f"whether the driver timed out ({answer})")
             new_cluster.restart_nodes(2)

@@ -22,6 +22,8 @@ def create_shop(session: Session) -> None:
     session.execute("CREATE INDEX by_carrier ON shop.rates (carrier)")
     session.execute("UPDATE shop.totals SET total = total + 100 WHERE k = 1")
     session.execute("""INSERT INTO shop.rates JSON '{"weight": 1.10, "carrier": "Leith", "events": [1, 2]}'""")
+    for weight in range(2, 22):
+        session.execute(f"INSERT INTO shop.rates (weight, carrier) VALUES ({weight}, 'Perth')")
 
 
 def check_copy(session: Session, name: str) -> None:

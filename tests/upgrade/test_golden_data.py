@@ -43,7 +43,7 @@ def check_answers(
             assert [json.loads(row[0]) for row in rows] == [json.loads(row) for row in expected_rows] != [], query
     with pytest.raises(Unauthorized):
         # After a step of the wall clocks, a statement is refused until the next timestamp epoch.
-        wait_until(lambda: session.execute("TRUNCATE golden.events"), "it is answered", ignored_errors=(Unavailable,))
+        wait_until(lambda: [session.execute("TRUNCATE golden.events")], "it is answered", ignored_errors=(Unavailable,))
     cluster.close_sessions()
     cluster.verify_replicas()
 

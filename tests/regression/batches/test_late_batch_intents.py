@@ -9,11 +9,11 @@ import pytest
 
 from support.cluster import BINARY, LocalCluster, Node
 from support.file_damage import LOG_SEGMENTS
-from support.item_table import find_shard_keys, make_insert, open_calibrated_client
+from support.item_table import find_shard_keys, make_insert
 from support.pending_intents import UNRESERVED_RELEASE_FORMAT, UNSEALED_FORMAT, send_in_partition, upgrade_without_seal
 from support.promises import check_promise
 from support.releases import finalize_upgrade, get_old_binary, start_old_cluster, upgrade_to_old_format
-from support.stamped_client import StampedClient
+from support.stamped_client import REQUEST_ERRORS, StampedClient
 from support.stamped_statements import CREATE_KEYSPACE, run_statements
 from support.waiting import wait_until
 
@@ -68,12 +68,18 @@ def test_batch_is_atomic_without_origin_of_late_intent(new_cluster: LocalCluster
     cluster.degrade_nodes(0, delay=200)
     cluster.resume_nodes(0, 1, 2)
     wait_until(lambda: max(map(count_intents, cluster.nodes[1:])) >= 2 * BATCH_COUNT, "the intents have replicated")
-    with open_calibrated_client(cluster, 1) as survivor:
+    origin_pid = cluster.nodes[0].pid
+    assert origin_pid
+    if not is_recovery_running:
+        os.kill(origin_pid, signal.SIGKILL)
+    with wait_until(
+        lambda: StampedClient(cluster.nodes[1]), "node 1 accepts clients", ignored_errors=REQUEST_ERRORS
+    ) as survivor:
         if is_recovery_running:
             wait_until(lambda: count_rows(survivor, FIRST_KEYS), "the recovery has written a part")
-        assert cluster.nodes[0].pid
-        os.kill(cluster.nodes[0].pid, signal.SIGKILL)
+            os.kill(origin_pid, signal.SIGKILL)
         close_second_shard(survivor)
+        time.sleep(0 if is_recovery_running else 13)  # A recovery ends within 35 s of the crash.
         second_count = count_rows(survivor, SECOND_KEYS)
         check_promise(second_count, count_rows(survivor, FIRST_KEYS), "second rows of the batches with a first row")
         cluster.heal_partitions()

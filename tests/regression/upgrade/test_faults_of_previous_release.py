@@ -80,4 +80,5 @@ def test_overtaken_write_of_stopping_node_succeeds_at_its_retry(new_cluster: Loc
         timestamp_micros = wait_until(send_refused_attempt, "node 0 executes no more writes")
         run_statement(cluster, 2, make_insert(0, "newer"))
         outcome = get_outcome(other.send_statement(make_insert(0, "retried"), timestamp_micros=timestamp_micros))
+    assert outcome == ACKNOWLEDGED or "not executed" in str(outcome), outcome
     check_promise(outcome, ACKNOWLEDGED, "the outcome of the retry")
