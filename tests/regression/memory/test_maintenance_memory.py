@@ -15,6 +15,7 @@ from support.cluster import LocalCluster
 from support.file_damage import flip_byte, read_metric
 from support.large_rows import create_keyspace, execute_with_retries
 from support.memory_watchdog import check_memory_limit
+from support.promises import mark_open_bug
 from support.row_writer import make_value
 from support.split_rows import wait_until_flushed
 from support.waiting import wait_until
@@ -41,6 +42,23 @@ def test_backup_of_large_partitions(new_cluster: LocalCluster, tmp_path: Path) -
         list(executor.map(write_row, itertools.product(map(find_key, range(16)), range(72))))
     # K1624: replies that need spilling reached 200 MiB in every run, and passed the node's limit in some.
     with check_memory_limit(new_cluster, MEMORY_MIB * 3 // 4):
+        new_cluster.run_admin("backup", "--dir", tmp_path / "backup")
+
+
+@mark_open_bug("K1743")
+def test_backup_of_large_cells_needs_no_spilling(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    new_cluster.start(memory_mib=MEMORY_MIB)
+    session = new_cluster.connect_node(0)
+    create_keyspace(session, "CREATE TABLE large.t (k int PRIMARY KEY, v blob)")
+    insert = session.prepare("INSERT INTO large.t (k, v) VALUES (?, ?)")
+    for shard_id in range(12):
+        execute_with_retries(session, insert, find_key(shard_id), os.urandom(17 << 19))
+    new_cluster.close_sessions()
+    for node in new_cluster.nodes:
+        new_cluster.run_admin("compact", index=node.index)
+    new_cluster.restart_nodes(0, 1, 2)  # Resets the peaks of the writes.
+    # An idle node has about 65 MiB. Spilling, which can lag, holds the peak at 200 MiB or more.
+    with check_memory_limit(new_cluster, MEMORY_MIB * 5 // 8):
         new_cluster.run_admin("backup", "--dir", tmp_path / "backup")
 
 
