@@ -15,7 +15,7 @@ Each of 16 concurrent requests built a reply of up to 10 MiB, and held several c
 ## Fix
 
 A reply's block, and the part of a partition in it, are each at most 1/512 of the memory limit. The peaks were then 120 to 155 MiB in six runs, and the test now permits 192 MiB.
-Limiting only the partition's part, to 1 MiB, left them at 207 to 220 MiB.
+Limiting only the partition's part, to 1 MiB, left them at 207 to 220 MiB. [K1743](K1743-backup-of-large-cells-spills.md) remains for large cells.
 
 ## Cost
 
