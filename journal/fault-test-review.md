@@ -429,6 +429,9 @@ A model that wrote none of these checks made the changes. They have had no secon
 | Damage on two replicas beside other faults | **Not restored**, for [K9](bugs/K9-blocked-repair.md). In a trial of 1,000 such seeds, two ended with a replica that still waited for its snapshot. A third failure was [K1701](bugs/K1701-compaction-hides-journal-damage.md). None had a wrong answer. |
 | `PacedRecoveryTest` was not shown to detect K241 | It now has a planted bug, the window without the overhead of its writes. |
 | The ledger of `accident` bypasses the export's code | **Not restored.** The simulation has no RocksDB directory. |
+| `catalog`: since `e0997a60`, a write after a `DROP` carried guards, so the floor alone passed | **Partly restored.** Each seed now ends with 4 s of statements without faults, where a write without guards must be refused 2 s after the answer. Its planted bug failed 3 of the first 16 seeds. Beside faults, only `RoundTripTest.DropWaitsForItsFenceBesideLaggingReplica` requires the fence at the answer. |
+| `schema_accident`: since `e0997a60`, any drop within 2 s of the crash excused a refused merge | **Narrowed** to a successful drop after which the other replicas applied entries that the survivor lacks. That held for 94 of the 156 successful ones in 1,500 seeds. |
+| `FloorIsPublishedInOneRoundTrip`: 66 ms instead of 5 ms, since `e0997a60` | **Weaker by design**: a publication [now takes a round trip](regional-probes.md#cost). |
 
 | Failing seed, on `c17a1c3f` | Diagnosis |
 | --- | --- |

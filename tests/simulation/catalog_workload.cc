@@ -30,6 +30,8 @@ constexpr size_t kVolatileTableCount = 3;
 constexpr const char* kLimitedKeyspace = "limited";
 constexpr size_t kBurstSize = 4;
 constexpr uint32_t kLimitedTableCount = 2;
+// From the answer to a drop until its fence is in every shard, on a healthy cluster.
+constexpr Duration kMaxFenceDelay = seconds(2);
 
 bool has_attribute(const TableDescriptor& table, const std::string& name) {
   return std::any_of(table.attributes().begin(), table.attributes().end(),
@@ -303,6 +305,12 @@ void CatalogWorkload::retire_store(const Reference& reference) {
       return [=, this](bool) {
         dropped_stores_[store_name] |= has_fence;
         if (simulator_.get_time() < start_time + max_staleness_) require_fenced(store_name, has_fence ? "" : guards);
+        if (has_fence || !is_cluster_healthy_) return;
+        simulator_.schedule_event(kMaxFenceDelay, [=, this] {
+          if (simulator_.get_time() >= start_time + max_staleness_) return;
+          simulator_.record_event("fence required after a drop");
+          require_fenced(store_name, "");
+        });
       };
     };
     run_on_random_node([&](CatalogNode& node) {
@@ -402,6 +410,13 @@ void CatalogWorkload::check_fences(const StoreName& store_name, bool expects_fen
   }
 }
 
+void CatalogWorkload::run_without_faults() {
+  is_cluster_healthy_ = is_running_ = true;
+  simulator_.run_for(seconds(4));
+  is_running_ = false;
+  simulator_.run_for(seconds(10));
+}
+
 void CatalogWorkload::check_final_state() {
   // Taken first, since a strong load finishes a truncation that the replicas should have finished by themselves.
   const std::set<StoreName> described_stores = list_described_stores();
@@ -482,6 +497,7 @@ void run_workload(Simulator& simulator, bool has_roles) {
   check_convergence(cluster);
   simulator.run_for(seconds(30));
   check_convergence(cluster);
+  workload.run_without_faults();
   workload.check_final_state();
   check_lifecycle_journals(cluster);
 }

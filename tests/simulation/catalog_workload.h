@@ -23,6 +23,9 @@ class CatalogWorkload {
   // Also creates, restricts and drops roles while running.
   void start_next_role_statement();
 
+  // Runs statements on the healed cluster, where the fence of a drop must follow its answer promptly.
+  void run_without_faults();
+
   // On a healed, idle cluster: every operation is finished, acknowledged changes are visible, decided ones are
   // enforced, and each store that was ever seen either belongs to a live table or is fenced on every replica, until its
   // fences are removed.
@@ -78,6 +81,7 @@ class CatalogWorkload {
   std::map<StoreName, bool> dropped_stores_;
   std::map<NodeId, std::weak_ptr<CatalogNode>> catalog_nodes_;
   bool is_running_ = false;
+  bool is_cluster_healthy_ = false;
   size_t attribute_count_ = 0;
   size_t limited_keyspace_count_ = 0;
   std::set<std::string> created_permanent_names_;                      // Those whose CREATE reported a change.

@@ -1031,6 +1031,13 @@ PLANTED_BUGS = [
         ScriptedTests("PacedRecoveryTest.*"),
     ),
     PlantedBug(
+        "leaving the fence of an answered drop to the replicas",
+        "src/catalog/table_operations.cc",
+        "finish_table_operation(\n                context, table, [](const absl::Status& /*status*/) {}, is_announced);",
+        "",
+        "catalog",
+    ),
+    PlantedBug(
         "taking a resend for a first attempt",
         "src/cql/session/request_stamper.cc",
         "*timestamp_micros >= last_timestamp_micros_",

@@ -73,8 +73,8 @@ class SchemaAccidentScenario {
     run_statement([&](auto on_done) { get_catalog().create_role(role, Conditional::kYes, std::move(on_done)); });
     run_statements();
     check_convergence(cluster_);
-    // The last step of a drop follows its answer, and is then a lost change too.
-    const bool may_lose_drop = drop_time_ && simulator_.get_time() < *drop_time_ + seconds(2);
+    const bool follows_drop = drop_time_ && simulator_.get_time() < *drop_time_ + seconds(2);
+    const std::vector<replication::Vector> survivor_positions = list_applied_positions(survivor);
     survivor.crash_node(/*loses_power=*/false);
     // The other two purge only beside a running third replica.
     std::optional<Disk> image;
@@ -83,6 +83,9 @@ class SchemaAccidentScenario {
       survivor.start_node();
     }
     simulator_.run_for(seconds(3));
+    // The last step of a drop follows its answer, and is then a lost change too. Nothing else has written meanwhile.
+    const bool may_lose_drop = follows_drop && list_applied_positions(*cluster_.nodes[1]) != survivor_positions;
+    if (follows_drop) simulator_.count_event(may_lose_drop ? "drop unfinished at the crash" : "drop just finished");
     const Changes lost_changes = simulator_.draw_chance(0.5) ? run_statements() : Changes();
     for (const std::string& name : list_tables()) insert_row(name);
     delete_some_rows(read_tables());
@@ -140,6 +143,16 @@ class SchemaAccidentScenario {
     return std::make_shared<SequentialStatement>(get_boot().clock.read_clock());
   }
 
+  // By shard.
+  [[nodiscard]] std::vector<replication::Vector> list_applied_positions(const Node& node) const {
+    std::vector<replication::Vector> positions;
+    for (const auto& [shard_id, assignment] : cluster_.assignments) {
+      positions.push_back(node.find_replica_status(shard_id).value().applied);
+      positions.back().front() = 0;  // A seal or a restart advances the survivor's own stream.
+    }
+    return positions;
+  }
+
   template <typename Result, typename Start>
   Result await_result(Start start) {
     const auto result = std::make_shared<std::optional<Result>>();
@@ -184,13 +197,16 @@ class SchemaAccidentScenario {
       if (run_statement([&](auto on_done) { get_catalog().truncate_table(reference, std::move(on_done)); }))
         changes.emptied_tables.insert(name);
     } else if (choice < 19) {
-      if (run_statement(
+      if (!run_statement(
               [&](auto on_done) { get_catalog().drop_table(reference, Conditional::kNo, std::move(on_done)); }))
-        changes.emptied_tables.insert(name);
+        return;
+      changes.emptied_tables.insert(name);
     } else {
-      changes.has_dropped_keyspace |= run_statement([&](auto on_done) {
-        get_catalog().drop_keyspace(kKeyspace, 0, Conditional::kNo, std::move(on_done), start_statement());
-      });
+      if (!run_statement([&](auto on_done) {
+            get_catalog().drop_keyspace(kKeyspace, 0, Conditional::kNo, std::move(on_done), start_statement());
+          }))
+        return;
+      changes.has_dropped_keyspace = true;
     }
     if (choice >= 17) drop_time_ = simulator_.get_time();
   }
@@ -427,7 +443,7 @@ class SchemaAccidentScenario {
   uint64_t unique_number_ = 0;
   std::map<std::string, ShardId> shard_ids_;  // By key.
   std::set<std::string> deleted_keys_;
-  std::optional<Duration> drop_time_;  // Of the latest answer to a drop.
+  std::optional<Duration> drop_time_;  // Of the latest successful drop.
   bool has_damage_ = false;
 };
 
