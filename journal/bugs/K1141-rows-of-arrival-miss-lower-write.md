@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** reading, while fixing [F13](F13-refutation-misses-lower-write.md)
-- **Test:** `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`, `RowsOfArrivalDoNotRefuteWithoutLowerDeletion`; `RowsOfArrivalDoNotRefuteWithoutLowerWriteOfIsolatedNode` is an expected failure
-- **Known issue:** A conditional write that queues behind another and is then overtaken by a later write can answer "not applied" with values that lack a lower write that a fault has delayed, if that deleted them or has been overwritten.
+- **Test:** `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`, `RowsOfArrivalDoNotRefuteWithoutLowerDeletion`, `RowsOfArrivalDoNotRefuteWithoutLowerWriteOfIsolatedNode`; `RowsOfArrivalDoNotRefuteWithoutOverwrittenLowerWrite` is an expected failure
+- **Known issue:** A conditional write that queues behind another and is then overtaken by a later write can answer "not applied" with values that lack a lower write that was still in flight, if a later write has also changed a tested cell.
 
 ## Symptom
 
@@ -17,8 +17,12 @@ Such a write cannot be applied. To spare it a timeout, [K5](K5-waiting-condition
 
 The deciding round has passed its barrier. If its rows have a cell below the operation's start that the earlier rows lack, those do not count.
 
-Nor do they if a lower write has reserved the tested cells at the start or the end of the read. That covers the writes that are slow without a fault, also if they delete or are overwritten.
-A plain write that a fault keeps in its origin has no reservation, and remains.
+Nor do they if a lower write has reserved the tested cells at the start or the end of the read. That was thought to cover all writes that are slow without a fault.
+But a late plain write makes no reservation, nor does a timely one from the far region: a tester (a model) got such a refutation beside a lower `DELETE` in 144 of 144 trials with a client stall of 50 or 90 ms, and in 7 of 72 without one.
+
+So those rows now count only if a write at or above the operation's start has changed a tested cell, as the release of a lock does. Otherwise the condition holds because of the lower writes alone. None of the tester's trials then broke the promise.
+
+If a later write has changed a tested cell, it can still hide a lower one that was in flight. That needs no fault.
 
 | Option for the remainder | Result |
 | --- | --- |
@@ -27,4 +31,4 @@ A plain write that a fault keeps in its origin has no reservation, and remains.
 
 ## Cost
 
-Those operations get `WriteTimeout`.
+Those operations get `WriteTimeout`. An overtaken operation that has waited makes one more local search.

@@ -31,3 +31,4 @@ A timely attempt that waits in its node is [K1642](K1642-waiting-attempt-gets-ne
 | --- | --- |
 | Rank the new default above the previous one | Not built. The only free bits are those of repetitions, which would put the attempt above the tied write that follows it on its connection. |
 | Date the change in a second revision, once all floors have risen | Not built. It is exact, but needs a further round of `ALTER TABLE` and a new format. |
+| Refuse every late attempt until the floors must have risen | Not built. A timely attempt that a fault keeps uncommitted has passed every check by then, and the writes of a slow client would fail after each change. |

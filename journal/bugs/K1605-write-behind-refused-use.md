@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model, in the trace of [K1604](K1604-waiting-writes-hold-the-window.md)
-- **Test:** `RefusedUseTest.WriteBehindItEntersNoOtherKeyspace`, `PipeliningTest.WriteThatWaitsForAFailingUseEntersNoOtherKeyspace`
+- **Test:** `RefusedUseTest.WriteBehindItEntersNoOtherKeyspace`, `PipeliningTest.WriteThatWaitsForAFailingUseEntersNoOtherKeyspace`, `BacklogTest.UseIsNotShedOnArrival`
 
 ## Symptom
 

@@ -30,6 +30,7 @@ A build with a fixed limit of 2,048 confirmed that: it failed no write in two ru
 
 The limit protects CPU time, but the latency of a claim is that of the slowest disk or link. So claimed writes may use the maximum of 2,176 while their node is not busy, by the measure of the [retry throttle](../retry-throttle.md).
 In one run each, none of the 6,000 writes then failed, and the longest waits were 0.5, 1.5 and 1.7 s in the first three rows. None of the 16,000 increments failed, against 2,531 just before.
+Nor did any of 8,000 inserts into one partition with an equal static value, of which a tester had seen about half fail without a slow replica.
 
 | Option | Result |
 | --- | --- |

@@ -90,6 +90,7 @@ class Round : public std::enable_shared_from_this<Round> {
     OrderCheck order = OrderCheck::kPassed;
     bool is_validated = false;               // Requires kPassed.
     ClockMicros max_overwritten_micros = 0;  // See LaterWrites.
+    bool has_later_tested_write = false;     // Requires kSuperseded. See check_superseded_condition.
   };
 
   void start_ballot(const InstanceState& state) {
@@ -491,11 +492,33 @@ class Round : public std::enable_shared_from_this<Round> {
         });
   }
 
+  // The condition holds in this round's rows. Unless a later write has changed what it tests, that is due to the lower
+  // writes, and the rows of the arrival can refute it only because they lack one.
+  void check_superseded_condition(size_t index, StatusCallback on_checked) {
+    const PendingOperation& pending = input_.operations[index];
+    if (!is_undecided(index) || !pending.arrival_rows || pending.arrival_rows->rows.empty() ||
+        environment_.evaluate_condition(pending.operation.condition(), pending.arrival_rows->rows)) {
+      return on_checked(absl::OkStatus());
+    }
+    TestedCells cells{decode_read_request(pending.operation.read_request()).value(),
+                      environment_.find_tested_cells(pending.operation.condition()),
+                      get_start_version(pending.operation).clock_micros - 1,
+                      /*includes_unread_cells=*/true};
+    environment_.find_later_version(input_.shard_id, std::move(cells),
+                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
+                                        const absl::StatusOr<ClockMicros>& later_micros) mutable {
+                                      evaluations_[index].has_later_tested_write = later_micros.value_or(0) != 0;
+                                      on_checked(absl::OkStatus());
+                                    });
+  }
+
   void await_concurrent_writes() {
     if (barrier_partition_) {
       return run_steps(
           evaluations_.size(), kMaxConcurrentSearchCount,
           [self = shared_from_this()](size_t index, StatusCallback on_checked) {
+            if (self->evaluations_[index].order == OrderCheck::kSuperseded)
+              return self->check_superseded_condition(index, std::move(on_checked));
             self->check_tested_versions(index, std::move(on_checked));
           },
           [self = shared_from_this()](const absl::Status& /*status*/) { self->propose_decision(); });
@@ -588,6 +611,7 @@ class Round : public std::enable_shared_from_this<Round> {
     }
     if (result || evaluation.order != OrderCheck::kSuperseded) return;
     if (pending.arrival_rows && !pending.arrival_rows->rows.empty() && !has_applied_predecessor(pending.operation) &&
+        (!barrier_partition_ || evaluation.has_later_tested_write) &&
         !builder_->has_missed_write(pending.operation, pending.arrival_rows->rows)) {
       result = builder_->refute_operation(pending.operation, pending.arrival_rows->rows);
     }

@@ -110,6 +110,23 @@ class DelayedStatementTest : public ScriptedCalls {
     return call;
   }
 
+  // The same for a plain write that a fault keeps in its origin. The overtaking write makes `later_assignments`.
+  const Call& run_condition_beside_isolated_write(const std::string& later_assignments) {
+    execute_statement("INSERT INTO {table} (k, c, a, b) VALUES ({key}, 0, 0, 0)");
+    drop_messages(kEurope, 130ms);
+    const Call& lower = start_call(kEurope, make_request("UPDATE {table} SET a = 1, b = null WHERE {row}"));
+    simulator_.run_for(5ms);
+    execute_statement("UPDATE {table} SET a = 2 WHERE {row}");
+    start_call(kEast, make_request("DELETE FROM {table} WHERE k = {key} AND c = 1 IF EXISTS"));
+    simulator_.run_for(5ms);
+    const Call& call = start_call(kEast, make_request("UPDATE {table} SET l = [1] WHERE {row} IF a = 2 AND b = null"));
+    simulator_.run_for(60ms);
+    execute_statement("UPDATE {table} SET " + later_assignments + " WHERE {row}", kWest);
+    wait_for_calls();
+    EXPECT_EQ(lower.get_outcome(), Outcome::kSuccess) << lower.describe_call() << call.describe_call();
+    return call;
+  }
+
   // Sends two timely attempts of a write at several times during an ALTER TABLE. One waits behind that on its
   // connection. Returns how many values had no TTL when the other was acknowledged, and have one in the end.
   int count_replaced_ttls(const std::string& clause) {
@@ -615,19 +632,11 @@ TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutLowerDeletion) {
 }
 
 TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutLowerWriteOfIsolatedNode) {
-  execute_statement("INSERT INTO {table} (k, c, a, b) VALUES ({key}, 0, 0, 0)");
-  drop_messages(kEurope, 130ms);
-  const Call& lower = start_call(kEurope, make_request("UPDATE {table} SET a = 1, b = null WHERE {row}"));
-  simulator_.run_for(5ms);
-  execute_statement("UPDATE {table} SET a = 2 WHERE {row}");
-  start_call(kEast, make_request("DELETE FROM {table} WHERE k = {key} AND c = 1 IF EXISTS"));
-  simulator_.run_for(5ms);
-  const Call& call = start_call(kEast, make_request("UPDATE {table} SET l = [1] WHERE {row} IF a = 2 AND b = null"));
-  simulator_.run_for(60ms);
-  execute_statement("UPDATE {table} SET l = [2] WHERE {row}", kWest);
-  wait_for_calls();
-  EXPECT_EQ(lower.get_outcome(), Outcome::kSuccess) << lower.describe_call() << call.describe_call();
-  test::expect_open_bug("K1141", !is_refuted(call));
+  EXPECT_FALSE(is_refuted(run_condition_beside_isolated_write("l = [2]")));
+}
+
+TEST_F(DelayedStatementTest, RowsOfArrivalDoNotRefuteWithoutOverwrittenLowerWrite) {
+  test::expect_open_bug("K1141", !is_refuted(run_condition_beside_isolated_write("l = [2], b = null")));
 }
 
 // K1640. The first conditional write waits for the batch, and then overwrites the plain write, which equals it. The

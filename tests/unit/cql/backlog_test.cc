@@ -165,6 +165,23 @@ TEST_F(BacklogTest, SheddingRefusesNoRequestOfAnotherTenantOnTheSameConnection) 
   }
 }
 
+// K1605. A refusal on arrival would leave the connection open in its previous keyspace.
+TEST_F(BacklogTest, UseIsNotShedOnArrival) {
+  const auto count_immediate_answers = [this](std::string_view text) {
+    session_->receive_bytes(encode_request(INT16_MAX, Opcode::kQuery, encode_query_body(text)));
+    return take_frames(*session_).size();
+  };
+  // Like a USE, this statement is charged to the system tenant.
+  constexpr std::string_view kText = "DESCRIBE KEYSPACES";
+  for (Duration elapsed{}; elapsed < 4s; elapsed += kTick) {
+    for (int index = 0; index < 3 * kCapacityPerTick; ++index) send_query(kText);
+    run_open_loop(kTick, 0);
+  }
+  for (int index = 0; index < 100; ++index) count_immediate_answers(kText);
+  ASSERT_EQ(count_immediate_answers(kText), 1);
+  EXPECT_EQ(count_immediate_answers("USE light"), 0);
+}
+
 TEST_F(BacklogTest, BacklogOfOneConnectionDoesNotDelayAnotherOfItsTenant) {
   const std::unique_ptr<Session> other = open_session();
   const auto expect_prompt_result = [&] {
