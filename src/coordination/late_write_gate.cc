@@ -1,6 +1,7 @@
 #include "coordination/late_write_gate.h"
 
 #include "base/counter.h"
+#include "clock/timeouts.h"
 #include "coordination/conflict_search.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
@@ -27,10 +28,24 @@ LateWriteGate::Admission admit_remaining_parts(std::vector<batch::Part> parts, c
   return admission;
 }
 
+// Returns a callback that calls `on_done`, unless that has been called with kTimeout at `deadline`.
+Callback<ConflictReport> add_deadline(Scheduler& scheduler, MonotonicTime deadline, Callback<ConflictReport> on_done) {
+  auto pending = std::make_shared<Callback<ConflictReport>>(std::move(on_done));
+  scheduler.schedule_task(std::max(deadline - scheduler.get_time(), Duration::zero()),
+                          [weak_pending = std::weak_ptr(pending)] {
+                            if (const auto live = weak_pending.lock(); live && *live)
+                              std::exchange(*live, nullptr)({.outcome = Outcome::kTimeout});
+                          });
+  return [pending = std::move(pending)](ConflictReport report) {
+    if (*pending) std::exchange(*pending, nullptr)(std::move(report));
+  };
+}
+
 }  // namespace
 
 void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
-                                Duration queue_timeout, bool is_redundant, Callback<Admission> on_done) {
+                                Duration queue_timeout, Duration timeout, bool is_redundant,
+                                Callback<Admission> on_done) {
   const bool keeps_history = std::ranges::any_of(
       parts, [](const batch::Part& part) { return read_mutation_extensions(part.mutation).history_tag.has_value(); });
   // A restore to a time before the successor would show the batch without its superseded part.
@@ -39,7 +54,7 @@ void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vec
     const bool is_incomplete = !admission.parts.empty() && admission.parts.size() < part_count;
     on_done(keeps_history && is_incomplete ? Admission{Outcome::kTimeout} : std::move(admission));
   };
-  start_coroutine(check_parts(assigned, std::move(parts), queue_timeout, is_redundant),
+  start_coroutine(check_parts(assigned, std::move(parts), queue_timeout, timeout, is_redundant),
                   std::move(refuse_incomplete_batch));
 }
 
@@ -47,10 +62,11 @@ void LateWriteGate::confirm_write(clock::AssignedVersion assigned, ClockMicros m
                                   std::vector<batch::Part> parts, Callback<bool> on_done) {
   assigned.max_visible_micros = max_visible_micros;
   assigned.is_ranked = false;  // Its ties were decided when it was logged.
-  start_coroutine(check_parts(assigned, std::move(parts), kEvidenceTimeout, /*is_redundant=*/false),
-                  [on_done = std::move(on_done)](const Admission& admission) mutable {
-                    on_done(admission.outcome == Outcome::kSuccess);
-                  });
+  start_coroutine(
+      check_parts(assigned, std::move(parts), kEvidenceTimeout, clock::kMaxWriteAge, /*is_redundant=*/false),
+      [on_done = std::move(on_done)](const Admission& admission) mutable {
+        on_done(admission.outcome == Outcome::kSuccess);
+      });
 }
 
 std::shared_ptr<ConflictDetector> LateWriteGate::create_detector(const clock::AssignedVersion& assigned,
@@ -73,7 +89,8 @@ std::shared_ptr<ConflictDetector> LateWriteGate::create_detector(const clock::As
 
 Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVersion assigned,
                                                                std::vector<batch::Part> parts, Duration queue_timeout,
-                                                               bool is_redundant) {
+                                                               Duration timeout, bool is_redundant) {
+  const MonotonicTime deadline = scheduler_.get_time() + timeout;
   const MutationHeader header = read_mutation_header(parts.front().mutation).value_or(MutationHeader{});
   const SearchQueue::Search search{header.store_name.table_id, parts.size(), scheduler_.get_time() + queue_timeout,
                                    is_redundant};
@@ -88,8 +105,10 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
       co_return Admission{Outcome::kOverloaded};
     }
     if (!start_time) start_time = scheduler_.get_time();
-    const ConflictReport report = co_await await_callback<ConflictReport>(
-        [&](auto on_done) { search_conflicts(shard_client_, shared_parts, create_detector, std::move(on_done)); });
+    const ConflictReport report = co_await await_callback<ConflictReport>([&](auto on_done) {
+      search_conflicts(shard_client_, shared_parts, create_detector,
+                       add_deadline(scheduler_, deadline, std::move(on_done)));
+    });
     queue_.finish_search(search);
     if (report.outcome == Outcome::kSuccess && !report.has_conflict) {
       // The write may hide an equal one of another connection from the searches of its own connection's next writes.
@@ -100,7 +119,8 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
       co_return admit_remaining_parts(std::move(*shared_parts), report);
     }
     const Duration wait = scheduler_.get_time() - *start_time;
-    if (wait >= kEvidenceTimeout) co_return Admission{report.has_conflict ? Outcome::kTimeout : report.outcome};
+    if (wait >= kEvidenceTimeout || scheduler_.get_time() >= deadline)
+      co_return Admission{report.has_conflict ? Outcome::kTimeout : report.outcome};
     const Duration delay = std::min(std::max(kMinSearchInterval, wait), kEvidenceTimeout - wait);
     co_await sleep_for(scheduler_, delay);
   }

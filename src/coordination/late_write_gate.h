@@ -36,8 +36,9 @@ class LateWriteGate {
 
   // Admits the stamped `parts` once a search finds no conflict.
   // `on_done` may run inside the call. Its searches wait for spare CPU time until `queue_timeout`; see SearchQueue.
+  // One that still runs after `timeout` is abandoned, with kTimeout.
   void admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, Duration queue_timeout,
-                   bool is_redundant, Callback<Admission> on_done);
+                   Duration timeout, bool is_redundant, Callback<Admission> on_done);
 
   // Reports whether the committed `parts` conflict with no write up to `max_visible_micros`.
   void confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros, std::vector<batch::Part> parts,
@@ -50,7 +51,7 @@ class LateWriteGate {
   [[nodiscard]] std::shared_ptr<ConflictDetector> create_detector(const clock::AssignedVersion& assigned,
                                                                   std::string_view mutation) const;
   Coroutine<Admission> check_parts(clock::AssignedVersion assigned, std::vector<batch::Part> parts,
-                                   Duration queue_timeout, bool is_redundant);
+                                   Duration queue_timeout, Duration timeout, bool is_redundant);
   // Returns once this node's reads, and the regional ones of its region, see every committed write of those shards.
   Coroutine<replication::Outcome> publish_committed_writes(const std::set<ShardId>& shard_ids);
 

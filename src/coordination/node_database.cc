@@ -192,7 +192,8 @@ Coroutine<Outcome> NodeDatabase::admit_late_parts(const AssignedVersion& assigne
       await_successor(environment_.shard_client, assigned, parts.front(),
                       [finish_once] { finish_once({Outcome::kSuccess}); });
     }
-    late_write_gate_.admit_write(assigned, std::move(parts), queue_timeout, is_redundant, finish_once);
+    late_write_gate_.admit_write(assigned, std::move(parts), queue_timeout, kMaxSearchAge - get_age(assigned),
+                                 is_redundant, finish_once);
   });
   parts = std::move(admission.parts);
   co_return admission.outcome == Outcome::kSuccess&& get_age(assigned) > kMaxSearchAge ? Outcome::kTimeout
