@@ -115,6 +115,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
     if (request_.meets_claims) {
       reservation.mutable_sender()->set_writer_id(request_.version.writer_id);
       reservation.mutable_sender()->set_connection_id(request_.connection_id);
+      reservation.set_excludes_other_attempts(request_.excludes_other_attempts);
     }
     for (const size_t index : partition_indexes) {
       const PartitionCells& cells = request_.partitions[index];

@@ -18,6 +18,7 @@ struct ReservationRequest {
   bool meets_claims = false;    // See Reservation::sender.
   bool raises_barrier = false;  // For each read_footprint. Requires format 5.
   TenantId tenant_id{};
+  bool excludes_other_attempts = false;  // See Reservation.
 };
 
 struct ReservationResult {

@@ -47,16 +47,15 @@ bool ReservationTable::Entry::conflicts_with(const Reservation& other, bool is_o
   });
 }
 
-bool ReservationTable::has_tied_conflict(const Entries& entries, ShardId shard_id, const Reservation& reservation) {
-  if (!reservation.has_sender()) return false;
+bool ReservationTable::has_other_attempt(const Entries& entries, ShardId shard_id, const Reservation& reservation) {
+  if (!reservation.excludes_other_attempts()) return false;
   const std::pair<uint64_t, uint64_t> sender(reservation.sender().writer_id(), reservation.sender().connection_id());
   const auto [first, end] =
       find_versions(entries, shard_id, reservation.version_micros(), reservation.version_micros() + 1);
   return std::any_of(first, end, [&](const auto& element) {
     const Entry& other = element.second;
-    return other.commutation.class_id != reservation.commutation_class() && other.sender && *other.sender != sender &&
-           (other.conflicts_with(reservation, /*is_other_reader=*/true) ||
-            other.conflicts_with(reservation, /*is_other_reader=*/false));
+    return other.commutation.class_id == reservation.commutation_class() && other.sender != sender &&
+           other.conflicts_with(reservation, /*is_other_reader=*/false);
   });
 }
 
@@ -76,13 +75,14 @@ AcceptorReply::ReservationState ReservationTable::add_reservation(ShardId shard_
   };
   Entry entry{commutation, std::ranges::any_of(reservation.partitions(), &Reservation::Partition::has_read_footprint),
               now + kReservationLifetime};
-  const bool is_blocked = entry.reads_cells && has_conflict(find_versions(entries_, shard_id, 0, version_micros), true);
+  if (has_other_attempt(finished_readers_, shard_id, reservation)) return AcceptorReply::OVERTAKEN;
+  const bool is_blocked =
+      (entry.reads_cells && has_conflict(find_versions(entries_, shard_id, 0, version_micros), true)) ||
+      has_other_attempt(entries_, shard_id, reservation);
   const Entries::key_type key{shard_id, version_micros, reservation.id()};
   if (!entries_.contains(key)) {
     if (has_conflict(find_versions(entries_, shard_id, version_micros + 1), false) ||
-        has_conflict(find_versions(finished_readers_, shard_id, version_micros + 1), false) ||
-        has_tied_conflict(entries_, shard_id, reservation) ||
-        has_tied_conflict(finished_readers_, shard_id, reservation)) {
+        has_conflict(find_versions(finished_readers_, shard_id, version_micros + 1), false)) {
       return AcceptorReply::OVERTAKEN;
     }
     const TenantId tenant_id{reservation.tenant_id()};

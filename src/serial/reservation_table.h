@@ -55,10 +55,9 @@ class ReservationTable {
   };
   using Entries = std::map<std::tuple<ShardId, ClockMicros, uint64_t>, Entry>;  // By shard, version and id.
 
-  // Whether another connection has reserved, with the clock reading of `reservation`, a write that changes what it
-  // reads or reads what it changes. Nothing orders the two, so the attempts of an edit could read different lists. The
-  // same commutation class is exempt, because the attempts of one write share it.
-  static bool has_tied_conflict(const Entries& entries, ShardId shard_id, const Reservation& reservation);
+  // Whether `reservation` excludes other attempts, and `entries` may hold one: an edit of its lists from another
+  // connection, with its clock reading and commutation class.
+  static bool has_other_attempt(const Entries& entries, ShardId shard_id, const Reservation& reservation);
   void schedule_expiry();
 
   Scheduler& scheduler_;

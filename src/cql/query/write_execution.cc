@@ -10,6 +10,7 @@
 #include "cql/query/execution.h"
 #include "cql/query/mutation_set.h"
 #include "cql/query/outcome_error.h"
+#include "model/logical_counter.h"
 #include "model/mutation_extensions.h"
 #include "model/read_request.h"
 #include "model/read_result.h"
@@ -413,6 +414,11 @@ class WriteExecution final : public Execution {
                                        assigned_.start.connection_id};
     request.tenant_id = work_.get_tenant_id();
     request.meets_claims = !assigned_.has_uncertain_arrival();
+    request.excludes_other_attempts =
+        assigned_.is_ranked && (assigned_.version.logical_counter & kFollowerRank) != 0 &&
+        std::ranges::any_of(evaluation_->mutations.get_list_accesses(), [](const ListAccess& access) {
+          return access.kind == ListAccess::Kind::kUpdateByIndex || access.kind == ListAccess::Kind::kOtherEdit;
+        });
     for (const PartitionWrite& partition : get_partitions()) {
       if (!reserved_stores_.contains(partition.store_name))
         request.partitions.push_back(find_used_cells(partition, assigned_.version));

@@ -254,26 +254,43 @@ TEST_F(DelayedStatementTest, UpdateByIndexFollowsRemovalOfItsConnectionWithItsTi
   EXPECT_THAT(read_column("l"), ElementsAre(2, 9));
 }
 
-// K1761. The speculative attempt of the update follows no removal on its connection.
-TEST_F(DelayedStatementTest, AttemptsOfUpdateByIndexChangeOneElementAfterShiftWithTheirTimestamp) {
-  for (const std::string text :
-       {"UPDATE {table} SET l = l - [1] WHERE {row}", "UPDATE {table} SET l[0] = null WHERE {row}"}) {
-    for (const auto& [first_node, second_node] :
-         {std::pair(kEast, kWest), std::pair(kEurope, kEast), std::pair(kWest, kEurope)}) {
-      for (const Duration delay : {0ms, 10ms, 25ms}) {
-        execute_statement("UPDATE {table} SET l = [1, 2, 3, 4, 5] WHERE {row}");
-        simulator_.run_for(1s);
-        const Request update = make_request("UPDATE {table} SET l[2] = 9 WHERE {row}");
-        start_call(first_node, make_request(text));
-        start_call(first_node, update);
-        simulator_.run_for(delay);
-        start_call(second_node, update);
-        wait_for_calls();
-        EXPECT_EQ(std::ranges::count(read_column("l"), 9), 1)
-            << text << " first_node=" << first_node << " delay_ms=" << delay / 1ms;
-      }
+// K1761. The parameters are the assignments of a write that shifts the indexes, and of the edit that follows it.
+class TiedShiftTest : public DelayedStatementTest,
+                      public testing::WithParamInterface<std::tuple<std::string, std::string>> {};
+
+INSTANTIATE_TEST_SUITE_P(Assignments, TiedShiftTest,
+                         testing::Combine(testing::Values("l = l - [1]", "l[0] = null", "l = [0] + l"),
+                                          testing::Values("l[2] = 9", "l[2] = 9, l = l - [7]", "l[2] = null")));
+
+// The speculative attempt of the edit follows no shift on its connection.
+TEST_P(TiedShiftTest, AttemptsOfEditByIndexChangeOneElement) {
+  const auto& [shift, edit] = GetParam();
+  for (const auto& [first_node, second_node] :
+       {std::pair(kEast, kWest), std::pair(kEurope, kEast), std::pair(kWest, kEurope)}) {
+    for (const Duration delay : {0ms, 10ms, 25ms}) {
+      execute_statement("UPDATE {table} SET l = [1, 2, 3, 4, 5] WHERE {row}");
+      simulator_.run_for(1s);
+      const Request request = make_request("UPDATE {table} SET " + edit + " WHERE {row}");
+      start_call(first_node, make_request("UPDATE {table} SET " + shift + " WHERE {row}"));
+      start_call(first_node, request);
+      simulator_.run_for(delay);
+      start_call(second_node, request);
+      wait_for_calls();
+      const auto unchanged_count =
+          std::ranges::count_if(read_column("l"), [](auto element) { return element >= 2 && element <= 5; });
+      EXPECT_EQ(unchanged_count, 3) << "first_node=" << first_node << " delay_ms=" << delay / 1ms;
     }
   }
+}
+
+// K1761
+TEST_F(DelayedStatementTest, TiedListEditsOfIndependentClientsDoNotRefuseEachOther) {
+  execute_statement("UPDATE {table} SET l = [1, 2, 3, 4, 5] WHERE {row}");
+  simulator_.run_for(1s);
+  const Call& removal = start_call(kEast, make_request("UPDATE {table} SET l = l - [5] WHERE {row}"));
+  start_call(kEurope, make_request("UPDATE {table} SET l[1] = 9 WHERE {row}"));
+  wait_for_calls();
+  EXPECT_EQ(removal.get_outcome(), Outcome::kSuccess) << removal.describe_call();
 }
 
 class BackdatedElementTest : public DelayedStatementTest, public testing::WithParamInterface<const char*> {};
