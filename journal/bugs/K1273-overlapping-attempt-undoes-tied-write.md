@@ -21,5 +21,5 @@ A write that follows another with its timestamp on its connection has [a higher 
 
 An attempt that follows a tied write there has that rank too, and [the counters decide](../tied-attempts.md#what-remains). A timely attempt also beats a late follower that is uncommitted.
 
-Tied writes that reserve their cells now [refuse each other](K1761-attempt-of-update-misses-tied-removal.md) if one reads what the other changes. Extending that to all followers was not built: each would pay for a reservation,
+A follower that edits a list by index [finds other attempts through their reservations](K1761-attempt-of-update-misses-tied-removal.md). Extending that to all followers was not built: each would pay for a reservation,
 and the timely attempt that beats it makes none.

@@ -16,7 +16,7 @@ The tombstone does not store the version of its request, so it may have followed
 ## Fix
 
 This entry first said that an exact check needs a new stored format. But the replicas remember the row, the columns and the request's version of each recent write, in order to clear late writes.
-Where the other bounds fail, the edit sends that check for its list, with a window that only writes with an explicit timestamp can contest. A visible write has reached two replicas, so one of the two that answer has seen it.
+Where the other bounds fail, the edit sends that check for each row of its lists, with a window that only writes with an explicit timestamp can contest. A visible write has reached two replicas, so one of the two that answer has seen it.
 Release 0.6 answers it alike. In the tester's load, 50 of 50 edits of such lists then succeeded.
 
 ## Cost
@@ -25,5 +25,5 @@ An edit that would have been refused takes one more round trip to the nearest re
 
 ## What remains
 
-The replicas remember a write of several rows, or a deletion of a range, as one of all rows of the partition, and a column by its id modulo 32. Such a write with the clause still refuses the edit.
+The replicas remember a write of several rows, of a row and a static column, or a deletion of a range, as one of all rows of the partition, and a column by its id modulo 32. Such a write with the clause still refuses the edit.
 So do the writes of the symptom if the edit is older than the replicas' memory, which is 2.5 s, or less in a busy shard.

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/check.h"
 #include "base/concurrent_steps.h"
 #include "base/counter.h"
 #include "cluster/scrub/scrub_call.h"
@@ -199,18 +200,44 @@ storage::KeyRange make_write_mark_range(ShardId shard_id, const StoreName& store
   return {mark_key, storage::get_next_key(mark_key)};
 }
 
+StatusCallback report_success(Callback<bool> on_done) {
+  return [on_done = std::move(on_done)](const absl::Status& status) mutable { on_done(status.ok()); };
+}
+
+// Returns a mutation with `version` for each row of `probe`, which only sets cells.
+std::vector<std::string> split_probe(std::string_view probe, const Version& version) {
+  const MutationHeader header = read_mutation_header(probe).value_or(MutationHeader{});
+  std::vector<std::string> row_probes;
+  const auto add_row = [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
+    MutationBuilder builder(header.store_name, header.partition_key);
+    kind == RecordKind::kStaticRow ? builder.begin_static_row() : builder.begin_row(clustering_key);
+    RecordReader reader(record);
+    for (Cell cell; reader.read_cell(cell);) builder.set_cell(cell.attribute_id, "");
+    stamp_mutation(row_probes.emplace_back(builder.finish_mutation()), version);
+  };
+  TIDEMARK_CHECK(expand_mutation(probe, add_row), "a probe of {} bytes is malformed", probe.size());
+  return row_probes;
+}
+
 // Reports true if two replicas confirm from memory that no request with a version of at least `min_micros` has changed
-// the cells of `part` with an explicit timestamp. Requires format 5, as such requests do.
-void rule_out_backdated_requests(replication::ShardClient& shard_client, batch::Part part, ClockMicros min_micros,
-                                 Callback<bool> on_done) {
-  stamp_mutation(part.mutation, Version{min_micros});
-  // Above max_visible_micros, only a write whose cells do not have its request's version contests the check.
-  shard_client.write_mutation(
-      part.shard_id,
-      {.mutation = std::move(part.mutation), .version_micros = min_micros, .max_visible_micros = min_micros - 1},
-      [on_done = std::move(on_done)](const replication::WriteResult& result) mutable {
-        on_done(result.late_check == replication::LateCheck::kUncontested);
-      });
+// the cells of `probe` with an explicit timestamp. Requires format 5, as such requests do.
+void rule_out_backdated_requests(replication::ShardClient& shard_client, const batch::Part& probe,
+                                 ClockMicros min_micros, Callback<bool> on_done) {
+  // A replica would compare a mutation of several rows with the writes of all rows.
+  std::vector<std::string> row_probes = split_probe(probe.mutation, Version{min_micros});
+  const size_t row_count = row_probes.size();
+  auto check_row = [&shard_client, shard_id = probe.shard_id, row_probes = std::move(row_probes), min_micros](
+                       size_t index, StatusCallback on_checked) {
+    // Above max_visible_micros, only a write whose cells do not have its request's version contests the check.
+    shard_client.write_mutation(
+        shard_id, {.mutation = row_probes[index], .version_micros = min_micros, .max_visible_micros = min_micros - 1},
+        [on_checked = std::move(on_checked)](const replication::WriteResult& result) mutable {
+          const bool is_uncontested = result.late_check == replication::LateCheck::kUncontested;
+          on_checked(is_uncontested ? absl::OkStatus()
+                                    : absl::AbortedError("a later request may have changed the cells"));
+        });
+  };
+  run_steps(row_count, kMaxConcurrentPartCount, std::move(check_row), report_success(std::move(on_done)));
 }
 
 // Whether `cell` of a record of `kind` can affect the condition that has read `tested`.
@@ -237,10 +264,6 @@ bool is_tested_cell(const serial::TestedCells& tested, RecordKind kind, const Ce
 void run_search(replication::ShardClient& shard_client, SearchRequest search, StatusCallback on_done) {
   kSearches.add_count();
   std::make_shared<RecordSearch>(shard_client, std::move(search), std::move(on_done))->start_search();
-}
-
-StatusCallback report_success(Callback<bool> on_done) {
-  return [on_done = std::move(on_done)](const absl::Status& status) mutable { on_done(status.ok()); };
 }
 
 }  // namespace
@@ -303,7 +326,7 @@ void rule_out_overwrites(replication::ShardClient& shard_client, const batch::Pa
                            on_done = std::move(on_done)](const absl::Status& mark_status) mutable {
                             if (!absl::IsAborted(mark_status)) return on_done(mark_status.ok());
                             // The writes of other rows and columns raise both bounds.
-                            rule_out_backdated_requests(shard_client, std::move(part), min_micros, std::move(on_done));
+                            rule_out_backdated_requests(shard_client, part, min_micros, std::move(on_done));
                           });
              });
 }

@@ -329,6 +329,19 @@ TEST_P(BackdatedElementTest, LaterRemovalSucceedsBesideOtherWrites) {
   EXPECT_THAT(read_column("l"), ElementsAre(2));
 }
 
+TEST_F(DelayedStatementTest, RemovalFromSeveralRowsIsRefusedOnlyForBackdatedAssignmentOfOne) {
+  for (const int row : {2, 1}) {
+    execute_statement("UPDATE {table} USING TIMESTAMP {past} SET l = [1] WHERE k = {key} AND c IN (0, 1)");
+    const Request removal = make_request("UPDATE {table} SET l = l - [1] WHERE k = {key} AND c IN (0, 1)");
+    simulator_.run_for(100ms);
+    execute_statement(
+        fmt::format("UPDATE {{table}} USING TIMESTAMP {{past}} SET l = [1] WHERE k = {{key}} AND c = {}", row));
+    const Call& call = run_attempt(kEast, removal);
+    EXPECT_EQ(call.get_outcome(), row == 2 ? Outcome::kSuccess : Outcome::kRefused) << call.describe_call();
+    simulator_.run_for(2s);
+  }
+}
+
 class BackdatedDeletionTest : public DelayedStatementTest, public testing::WithParamInterface<const char*> {};
 
 INSTANTIATE_TEST_SUITE_P(Statements, BackdatedDeletionTest,
