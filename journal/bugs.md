@@ -745,9 +745,10 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1724](bugs/K1724-previous-release-keeps-its-faults.md) | During an upgrade, nodes of release 0.6 keep their faults | open | `tests/regression/upgrade/test_faults_of_previous_release.py::test_repeated_update_by_index_at_old_node_spares_next_element` |
 | [K1727](bugs/K1727-slow-disk-raises-p99-of-other-region.md) | Beside a slow disk in east, west's write p99 is a third above its minimum | open | None; see its file |
 | [K1760](bugs/K1760-repeated-removal-deletes-backdated-element.md) | A repeated removal by value deletes an element that a later request added USING TIMESTAMP | fixed | `BackdatedElementTest` |
-| [K1761](bugs/K1761-attempt-of-update-misses-tied-removal.md) | One update by index changes two elements after a pipelined removal with its timestamp | fixed | `DelayedStatementTest.AttemptsOfUpdateByIndexChangeOneElementAfterShiftWithTheirTimestamp` |
+| [K1761](bugs/K1761-attempt-of-update-misses-tied-removal.md) | One update by index changes two elements after a pipelined removal with its timestamp | fixed | `TiedShiftTest` |
 | [K1762](bugs/K1762-late-range-deletion-stalls-loop.md) | One late DELETE of many ranges stalls its event loop | fixed | `WriteConflictTest.ManyRangesAreNotComparedInPairs` |
 | [K1763](bugs/K1763-write-behind-unprepared-use.md) | A write behind a prepared USE that gets Unprepared enters the previous keyspace | open | `PipeliningTest.WriteBehindAnUnpreparedUseEntersNoOtherKeyspace` |
+| [K1764](bugs/K1764-search-has-no-deadline.md) | Late range deletions get no response for up to a minute | fixed | `LateWriteGateTest.AbandonsRunningSearchAtItsTimeout` |
 | [K1740](bugs/K1740-discard-after-damaged-temporary-copy.md) | `recover --discard-exported` deletes an intact copy whose export is damaged | fixed | `tests/regression/recovery/test_export.py::test_export_with_damage_of_its_own_permits_no_discard` |
 | [K1741](bugs/K1741-space-check-uses-cluster-mean.md) | `node replace` accepts a spare that is too small for a node with large partitions | fixed | `RebalanceTest.ReplacementNeedsSpaceForTheStoreOfItsSource` |
 | [K1700](bugs/K1700-late-write-after-short-clock-stop.md) | After a short stop of a time server's hardware clock, a lagging client's write loses | open | `ClockFaultTest.WriteOfLaggingClientWinsAfterShortClockStop` |
