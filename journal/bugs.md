@@ -566,7 +566,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1122](bugs/K1122-attempts-with-equal-timestamps-alternate.md) | Late attempts of two calls with one timestamp can alternate | fixed | `tests/regression/write_order/test_connection_order.py::test_late_attempt_does_not_undo_late_write_with_its_timestamp` |
 | [K1123](bugs/K1123-explicit-timestamp-loses-to-own-write.md) | A lagging client's `USING TIMESTAMP` loses to its own acknowledged write | fixed | `tests/regression/write_order/test_connection_order.py::test_explicit_timestamp_after_acknowledgement_wins_with_lagging_clock` |
 | [K1140](bugs/K1140-updates-by-index-commute-across-expiry.md) | An update by index misses a lower one that changes an expiry | fixed | `DelayedStatementTest.UpdateByIndexSeesLowerOneThatRemovesExpiry` |
-| [K1141](bugs/K1141-rows-of-arrival-miss-lower-write.md) | An overtaken conditional write is refuted by rows that lack a lower write | partly fixed | `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`, `RowsOfArrivalDoNotRefuteWithoutLowerDeletion`; `RowsOfArrivalDoNotRefuteWithoutLowerWriteOfIsolatedNode` is an expected failure |
+| [K1141](bugs/K1141-rows-of-arrival-miss-lower-write.md) | An overtaken conditional write is refuted by rows that lack a lower write | partly fixed | `DelayedStatementTest.RowsOfArrivalDoNotRefuteWithoutLowerValue`, `RowsOfArrivalDoNotRefuteWithoutLowerDeletion`; `RowsOfArrivalDoNotRefuteWithoutOverwrittenLowerWrite` is an expected failure |
 | [K1142](bugs/K1142-append-passes-barrier-with-tied-edit.md) | A delayed append with the timestamp of a removal undoes a later removal | fixed | `DelayedStatementTest.AppendWithTimestampOfRemovalDoesNotUndoLaterRemoval` |
 | [K1143](bugs/K1143-refused-statement-has-batch-write-type.md) | A statement that is refused before it is sent has the write type UNLOGGED_BATCH | fixed | `DelayedStatementTest.RefusedListEditHasWriteTypeSimple` |
 | [K1160](bugs/K1160-recovery-keeps-evicted-copy-behind-claim.md) | `recover` keeps an evicted copy as current | fixed | `RecoveryKeepsNoEvictedCopyBehindClaimOfMove` in `tests/simulation/absent_replica_test.cc`; the simulation `eviction` |
