@@ -740,6 +740,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1790](bugs/K1790-fresh-build-lacks-generated-header.md) | A fresh build can fail for a missing generated header | fixed | `ninja -t missingdeps` in `make lint` |
 | [K1791](bugs/K1791-refuted-batch-shows-regular-columns.md) | A refuted batch with a partition deletion shows regular columns | fixed | `tests/integration/test_conditional_writes.py::test_refuted_batch_shows_regular_columns_only_if_it_names_rows` |
 | [K1792](bugs/K1792-rust-session-waits-for-paused-node.md) | A new Rust session waits a minute beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_rust_session_starts_beside_paused_node` |
+| [K1793](bugs/K1793-waiting-prepare-reads-freed-input.md) | A PREPARE that waits for a schema change reads freed memory | fixed | `PipeliningTest.PreparationThatWaitsForItsTableReadsNoFreedInput` |
 | [K1722](bugs/K1722-shared-clock-stop-misorders-writes.md) | After a stop of hardware clocks, a later write can lose to an earlier one | open | `OpenClockBugTest.WriteAfterSharedStopOfHardwareClocksBeatsAcknowledgedOne` |
 | [K1723](bugs/K1723-long-step-makes-delayed-request-new.md) | After a step of the wall clocks by over a minute, a request that is delayed by as much looks new | open | `OpenClockBugTest.RequestThatIsDelayedByALongStepIsRefused` |
 | [K1724](bugs/K1724-previous-release-keeps-its-faults.md) | During an upgrade, nodes of release 0.6 keep their faults | open | `tests/regression/upgrade/test_faults_of_previous_release.py::test_repeated_update_by_index_at_old_node_spares_next_element` |

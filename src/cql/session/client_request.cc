@@ -77,7 +77,8 @@ void ClientRequest::run_in_order(Stage stage, Task step) {
     return step();
   }
   begin_sequencer_wait();
-  retain_body();
+  // A repetition follows other waits, after which a borrowed body is invalid. A caller that needs it has retained it.
+  if (stage != Stage::kRepetition) retain_body();
   client->sequencer.try_start_stage(sequence_id_, stage, bind_to_step([this, stage, step = std::move(step)]() mutable {
                                       run_in_order(stage, std::move(step));
                                     }));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include "cql/query/limits.h"
 #include "session_harness.h"
@@ -93,6 +94,22 @@ TEST_F(PipeliningTest, EveryKindOfRequestFollowsASlowUse) {
   run_pipeline({make_execution(frames.at(3)), make_query("INSERT INTO items (id) VALUES (4)")});
   EXPECT_EQ(count_rows("light.items"), 3);
   EXPECT_EQ(count_rows("heavy.items"), 1);
+}
+
+// K1793. A read of the input after receive_bytes() has returned ends the process.
+TEST_F(PipeliningTest, PreparationThatWaitsForItsTableReadsNoFreedInput) {
+  const std::string creation = pad_text("CREATE TABLE heavy.parcels (id int PRIMARY KEY)");
+  session_->receive_bytes(encode_request(0, Opcode::kQuery, encode_query_body(creation)));
+  const std::string bytes = encode_request(1, Opcode::kPrepare, make_preparation("SELECT * FROM heavy.parcels").body);
+  void* const input = mmap(nullptr, bytes.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(input, MAP_FAILED);
+  std::ranges::copy(bytes, static_cast<char*>(input));
+  session_->receive_bytes({static_cast<const char*>(input), bytes.size()});
+  ASSERT_EQ(mprotect(input, bytes.size(), PROT_NONE), 0);
+  const std::vector<TestFrame> frames = await_frames(*session_);
+  munmap(input, bytes.size());
+  ASSERT_EQ(frames.size(), 2);
+  for (const TestFrame& frame : frames) EXPECT_EQ(frame.opcode, Opcode::kResult) << frame.body;
 }
 
 // K1605. The keyspace is "heavy", and the first USE of the parameter, if any, is answered after the second is refused.
