@@ -29,7 +29,8 @@ No write failed in these runs.
 
 ## Cost
 
-A response waits for up to 2 s instead of 1 s, and several clients complete fewer alterations.
+A response waits for up to 2 s instead of 1 s, and several clients complete fewer alterations. With four clients, a tester measured up to 2.2 s per statement, against 1.6 s before and 1.1 s on release 0.6.
+That exceeds the Java driver's default timeout, as [K953](K953-schema-statements-exceed-java-timeout.md) does.
 
 ## What remains
 

@@ -17,9 +17,12 @@ The element's version is below the removal's, so it passed for an earlier write.
 A removal gets `WriteTimeout` without effect if it matches an element with an explicit timestamp whose request may be the later one. The key of an added element has that request's version.
 For an assigned element, the removal makes the check of F6, without the search for shifted indexes, which would refuse concurrent removals from a backfilled list.
 
+The first version also refused a removal that was pipelined behind the assignment with the same timestamp. So a follower, or a request without a timestamp, ignores the assignments up to its own clock reading.
+
 Skipping the element was rejected: the removal of a client whose clock is behind would then be lost silently.
 
 ## Cost
 
 The removal of such an assigned element makes one more local read, and shares the remainder of [K1676](K1676-backdated-list-refuses-edits.md).
 So in a table in backfill mode, 10 of 10 such removals failed while a backfill kept writing that column and a static one in another row of the partition. None did before this fix.
+A tester also saw such refusals in the first second of a new cluster, and for a clustering key of 5,000 bytes, which exceeds the size of a check between regions.

@@ -382,6 +382,9 @@ class WriteExecution final : public Execution {
   [[nodiscard]] absl::Span<PartitionWrite> get_partitions() const {
     return absl::MakeSpan(evaluation_->mutations.get_partitions());
   }
+  [[nodiscard]] bool is_follower() const {
+    return assigned_.is_ranked && (assigned_.version.logical_counter & kFollowerRank) != 0;
+  }
   [[nodiscard]] bool needs_intents() const { return is_logged_ && get_partitions().size() > 1; }
   [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - assigned_.start.time; }
   [[nodiscard]] std::chrono::microseconds get_version_lead() const {
@@ -415,8 +418,7 @@ class WriteExecution final : public Execution {
     request.tenant_id = work_.get_tenant_id();
     request.meets_claims = !assigned_.has_uncertain_arrival();
     request.excludes_other_attempts =
-        assigned_.is_ranked && (assigned_.version.logical_counter & kFollowerRank) != 0 &&
-        std::ranges::any_of(evaluation_->mutations.get_list_accesses(), [](const ListAccess& access) {
+        is_follower() && std::ranges::any_of(evaluation_->mutations.get_list_accesses(), [](const ListAccess& access) {
           return access.kind == ListAccess::Kind::kUpdateByIndex || access.kind == ListAccess::Kind::kOtherEdit;
         });
     for (const PartitionWrite& partition : get_partitions()) {
@@ -513,17 +515,21 @@ class WriteExecution final : public Execution {
     const Version max_concurrent_version{min_micros + concurrent_micros};
     if (read_latest_micros() <= min_micros) co_return absl::OkStatus();
     bool are_unchanged = true;
-    const auto check_probe = [&](const clock::AssignedVersion& assigned, const batch::Part& probe) {
+    const auto check_probe = [&](const clock::AssignedVersion& assigned, const batch::Part& probe,
+                                 ClockMicros min_backdated_micros) {
       context_.database.rule_out_overwrites(
-          assigned, probe, list_read_level_, /*min_backdated_micros=*/min_micros,
+          assigned, probe, list_read_level_, min_backdated_micros,
           operations_.make_callback([&](bool is_unchanged) { are_unchanged &= is_unchanged; }));
     };
     for (PartitionWrite& partition : get_partitions()) {
       if (partition.index_probe)
-        check_probe(assigned_, finish_part(partition, *partition.index_probe, max_concurrent_version));
-      // No write is above this probe or tied with it, so only a backdated assignment refuses a removal by value.
-      if (partition.removal_probe)
-        check_probe({}, finish_part(partition, *partition.removal_probe, Version{UINT64_MAX}));
+        check_probe(assigned_, finish_part(partition, *partition.index_probe, max_concurrent_version), min_micros);
+      if (!partition.removal_probe) continue;
+      // No write is above this probe or tied with it, so only a backdated assignment refuses a removal by value. A
+      // follower, or a request without a timestamp, is ordered after the tied ones.
+      const bool counts_ties = assigned_.is_ranked && !is_follower();
+      check_probe({}, finish_part(partition, *partition.removal_probe, Version{UINT64_MAX}),
+                  assigned_.version.clock_micros + (counts_ties ? 0 : 1));
     }
     co_await operations_.wait_for_all();
     co_return are_unchanged ? absl::OkStatus() : describe_timeout(Effect::kNone);

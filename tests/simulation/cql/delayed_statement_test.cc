@@ -319,6 +319,19 @@ TEST_P(BackdatedElementTest, PausedTimelyRemovalSparesElementOfLaterRequest) {
   EXPECT_THAT(read_column("l"), ElementsAre(1));
 }
 
+TEST_P(BackdatedElementTest, RemovalFollowsPipelinedWriteOfItsConnection) {
+  for (const bool has_timestamps : {true, false}) {
+    for (const char* text : {GetParam(), "UPDATE {table} SET l = l - [1] WHERE {row}"}) {
+      Request request = make_request(text);
+      if (!has_timestamps) request.timestamp_micros.reset();
+      start_call(kEast, request);
+    }
+    wait_for_calls();
+    EXPECT_THAT(read_column("l"), ElementsAre()) << "has_timestamps=" << has_timestamps;
+    simulator_.run_for(2s);
+  }
+}
+
 TEST_P(BackdatedElementTest, LaterRemovalSucceedsBesideOtherWrites) {
   execute_statement(GetParam());
   const Request removal = make_request("UPDATE {table} SET l = l - [1] WHERE {row}");
