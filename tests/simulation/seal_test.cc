@@ -219,6 +219,40 @@ TEST_F(SealTest, VoidedEntryStaysVoidIfItsRecordIsDamaged) {
   heal_and_expect_value("pending-key", std::nullopt);
 }
 
+// K1703. The parameter tells whether damage takes the log up to the voided entry, with the record of the rebuild's end.
+class RebuiltOriginSealTest : public SealTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RebuiltOriginSealTest, VoidedEntryStaysVoidAfterRestart) {
+  Node& node = get_node(3);
+  node.crash_node(/*loses_power=*/true);
+  node.erase_disk();
+  node.start_node();
+  check_convergence(cluster_);
+  simulator_.run_for(2s);
+  Process offline_process(simulator_);
+  auto flushed_store = node.get_boot()->store->clone_after_crash(offline_process, /*is_flushing=*/false);
+  const LogPosition entry_position = node.get_boot()->log->get_end_position();
+  isolate_europe_with_pending_write();
+  seal_europe(1);
+  cluster_.network.unblock_all();
+  ASSERT_TRUE(simulator_.run_until([&] { return node.find_replica_status(kShardId)->pending_entry_count == 0; }, 2s));
+  simulator_.run_for(10ms);
+  node.crash_node(/*loses_power=*/false);
+  node.get_disk().store = std::move(flushed_store);
+  const std::string& directory = cluster_.options.node.log.directory;
+  for (const LogBatch& batch : read_intact_batches(node, directory)) {
+    if (GetParam() && batch.position < entry_position)
+      damage_batch(node, directory, batch.position, DamageKind::kFlippedByte);
+  }
+  node.start_node();
+  simulator_.run_for(5s);
+  const Answer answer = read_value(3, "pending-key", ReadLevel::kStrong);
+  ASSERT_EQ(answer.outcome, Outcome::kSuccess);
+  EXPECT_EQ(answer.value, std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Damage, RebuiltOriginSealTest, testing::Bool());
+
 // The parameters are the peer that stops for good, and the milliseconds from the request to that.
 class InterruptedSealTest : public SealTest, public testing::WithParamInterface<std::tuple<uint32_t, int>> {};
 

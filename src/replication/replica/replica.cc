@@ -38,6 +38,7 @@ bool Replica::load_checkpoint(const std::string& checkpoint) {
 
 void Replica::finish_recovery() {
   if (state_.lifecycle.is_removing()) return start_removal("a removal was interrupted");
+  if (!state_.lifecycle.is_joined()) origin_.apply_pending();  // See replay_record.
   // Log damage can destroy every record of the state, and leave replayed entries or a move's imported rows. Unless this
   // node still holds the replica, the peers purge tombstones without it, so a later join would restore deleted rows.
   const ShardAssignment& assignment = state_.assignment;
@@ -102,7 +103,8 @@ bool Replica::replay_record(const ShardRecord& record, LogPosition position) {
   if (Entry entry; is_entry_record(record.type) && decode_body(record.body, entry) && entry.is_valid()) {
     state_.streams.index_entry(entry, position);
     // Before it joins, a replica logs only committed entries of its region's stream, which a previous holder wrote.
-    if (entry.stream == context_.region && state_.lifecycle.is_joined()) {
+    // Damage may have taken the record of the join, so a later state has to show which entries are committed.
+    if (entry.stream == context_.region && (state_.lifecycle.is_joined() || state_.streams.is_log_damaged())) {
       origin_.replay_entry(entry);
     } else {
       state_.streams.replay_entry(entry, record.type == RecordType::kEntry);
