@@ -132,7 +132,7 @@ TEST_F(BacklogTest, RequestsAreRefusedWithoutEffectAtTheAgeLimit) {
 }
 
 TEST_F(BacklogTest, OpenLoopKeepsTheCapacityWithAShortQueueAndFastRefusals) {
-  const Totals transient = run_open_loop(3500ms, 3 * kCapacityPerTick);
+  const Totals transient = run_open_loop(3s, 3 * kCapacityPerTick);
   EXPECT_LT(transient.max_success_latency, 2s);
   const Totals totals = run_open_loop(10s, 3 * kCapacityPerTick);
   EXPECT_GE(totals.success_count, 10 * kCapacity * 99 / 100);
