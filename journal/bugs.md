@@ -757,3 +757,4 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1742](bugs/K1742-stop-check-ignores-coordinator-links.md) | `status` misses a cut link inside a region, and `--can-stop` then permits a stop that fails requests | fixed | `ClusterStatusTest.CutBetweenACoordinatorAndAReplicaPermitsNoStopOfItsPeers` |
 | [K1702](bugs/K1702-batch-conflicts-with-next-write.md) | After a change of the default TTL, a logged batch conflicts with the next write of its connection | fixed | `DefaultTtlChangeTest.BatchSucceedsBeforeNextWriteOfItsConnection` |
 | [K1743](bugs/K1743-backup-of-large-cells-spills.md) | A backup of large cells can take a small node past its memory limit | open | `tests/regression/memory/test_maintenance_memory.py::test_backup_of_large_cells_needs_no_spilling` |
+| [K1703](bugs/K1703-replay-commits-voided-entries.md) | After log damage, a rebuilt replica applies writes that it has refused | fixed | `RebuiltOriginSealTest.VoidedEntryStaysVoidAfterRestart` |
