@@ -122,22 +122,26 @@ uint64_t update_directory_id(const std::string& path, BootRecord& record) {
 
 }  // namespace
 
-std::vector<DurableMark> read_boot_marks(const std::string& data_directory, uint64_t cluster_id, uint64_t disk_id) {
+BootHistory read_boot_history(const std::string& data_directory, uint64_t cluster_id, uint64_t disk_id) {
   struct stat status {};
   if (stat(data_directory.c_str(), &status) != 0) return {};
   const std::string prefix = fmt::format("{}{:016x}-", make_record_prefix(status.st_uid), cluster_id);
-  std::vector<DurableMark> marks;
+  BootHistory history;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/dev/shm", error)) {
     const std::string name = "/" + entry.path().filename().string();
     if (!name.starts_with(prefix)) continue;
     const net::FileDescriptor file(shm_open(name.c_str(), O_RDONLY | O_NONBLOCK, 0));
     BootRecord record;
-    if (is_private_file(file, status.st_uid) && read(file.get_value(), &record, sizeof(record)) > 0 &&
-        record.disk_id == disk_id)
-      marks.push_back({record.boot_id, record.position});
+    if (!is_private_file(file, status.st_uid) || read(file.get_value(), &record, sizeof(record)) <= 0 ||
+        record.disk_id != disk_id)
+      continue;
+    history.marks.push_back({record.boot_id, record.position});
+    for (size_t index = 0; record.lost_tail_position != 0 && index < kShardCount; ++index) {
+      if (!record.is_current[index]) history.truncated_shards.set(index);
+    }
   }
-  return marks;
+  return history;
 }
 
 DiskIdentity::DiskIdentity(const Config& config, uint64_t cluster_id, uint64_t disk_id,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,9 +13,15 @@
 
 namespace tidemark::server {
 
-// Returns how far the processes on the disk `disk_id` had synced its log, according to the boot records on this machine
-// that belong to the owner of `data_directory`. Changes nothing.
-std::vector<DurableMark> read_boot_marks(const std::string& data_directory, uint64_t cluster_id, uint64_t disk_id);
+// What the boot records of one disk say of its log.
+struct BootHistory {
+  std::vector<DurableMark> marks;  // How far their processes had synced it.
+  // A process has found its end lost, and these shards have not been confirmed by their peers since.
+  std::bitset<kShardCount> truncated_shards;
+};
+
+// Reads the boot records on this machine that belong to the owner of `data_directory`. Changes nothing.
+BootHistory read_boot_history(const std::string& data_directory, uint64_t cluster_id, uint64_t disk_id);
 
 // Provides the node's DiskEvidence. Its BootRecord is a file in /dev/shm. Thread-safe.
 class DiskIdentity {

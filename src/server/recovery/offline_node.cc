@@ -51,8 +51,7 @@ absl::StatusOr<cluster::ClusterRecord> read_record(const lifecycle::DirectoryLay
 }
 
 // `source_directory` is the node's own, whose stamps opening `log` has not replaced.
-LogEnd check_log_end(const std::string& source_directory, uint64_t cluster_id, uint64_t disk_id, const Log& log) {
-  const std::vector<DurableMark> marks = read_boot_marks(source_directory, cluster_id, disk_id);
+LogEnd check_log_end(const std::string& source_directory, const std::vector<DurableMark>& marks, const Log& log) {
   if (!std::ranges::all_of(marks, [&](DurableMark mark) { return log.contains_mark(mark); })) return LogEnd::kTruncated;
   const auto stamp = lifecycle::read_stamp(storage::get_posix_file_system(), source_directory + "/log");
   if (!stamp.ok()) return LogEnd::kUnverified;
@@ -88,7 +87,8 @@ class ScratchNode final : public OfflineNode {
     TIDEMARK_ASSIGN_OR_RETURN(directory_, lifecycle::DataDirectory::open_directory(std::move(options), {binding}));
     const Log& log = directory_->get_log(0);
     TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id, lifecycle::load_disk_id(*directory_, log.get_disk_id()));
-    log_end_ = check_log_end(source_directory, owner.cluster_id, disk_id, log);
+    boot_history_ = read_boot_history(source_directory, owner.cluster_id, disk_id);
+    log_end_ = check_log_end(source_directory, boot_history_.marks, log);
     record_.set_cluster_id(owner.cluster_id);
     if (stored_record.ok()) record_ = *stored_record;
     std::optional<RegionIndex> region = find_region(owner.node_id);
@@ -167,6 +167,7 @@ class ScratchNode final : public OfflineNode {
       for (replication::proto::CopyReport& copy : host_->get_copy_reports()) {
         if (!copy.is_joined()) continue;
         host_->apply_logged_entries(static_cast<ShardId>(copy.shard_id()));
+        if (boot_history_.truncated_shards[copy.shard_id()]) log_end_ = LogEnd::kTruncated;
         copies_.push_back(std::move(copy));
       }
     });
@@ -182,6 +183,7 @@ class ScratchNode final : public OfflineNode {
   std::unique_ptr<net::EventLoop> loop_;
   std::unique_ptr<lifecycle::DataDirectory> directory_;
   cluster::ClusterRecord record_;
+  BootHistory boot_history_;
   LogEnd log_end_ = LogEnd::kUnverified;
   Isolation isolation_;
   replication::BootRecord boot_record_;

@@ -16,7 +16,7 @@ namespace tidemark::server {
 // In the directory alone, an erased end of the log looks like an earlier crash.
 enum class LogEnd : uint8_t {
   kComplete,    // The node stopped cleanly, or its boot record names no later position.
-  kTruncated,   // A boot record names a position that the log lacks.
+  kTruncated,   // A boot record names a position that the log lacks, or lacked at an earlier start.
   kUnverified,  // The node crashed, and this machine has no boot record of that process.
 };
 

@@ -3,12 +3,14 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from support.cluster import LocalCluster, run_tidemark
 from support.exports import export_and_discard, export_node, list_exported_keys, list_frozen_nodes, restore_export
 from support.file_damage import TABLE_FILES, VALUE_BYTES, find_rows, flip_byte
 from support.forked_histories import CREATE_ORDERS, INSERT_ORDER, fork_histories, run_sequentially
 from support.item_table import make_delete, make_insert, run_statement, start_item_cluster
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.recovery_accidents import (
     INTACT_INDEXES,
     find_name,
@@ -84,8 +86,11 @@ def test_only_intact_and_current_export_permits_discard(new_cluster: LocalCluste
     check_promise(list_exported_keys(cluster, tmp_path / "export", "lost"), {1}, "the exported keys")
 
 
-def test_export_with_damage_of_its_own_permits_no_discard(new_cluster: LocalCluster, tmp_path: Path) -> None:
-    """K1740. A damaged image of the node's intact disk stands for the export's temporary copy."""
+@pytest.mark.parametrize("has_other_damage", [False, pytest.param(True, marks=mark_open_bug("K1740"))])
+def test_export_with_damage_of_its_own_permits_no_discard(
+    new_cluster: LocalCluster, tmp_path: Path, has_other_damage: bool
+) -> None:
+    """K1740. A damaged image of the node's disk stands for the export's temporary copy."""
     cluster, image_directory = new_cluster, tmp_path / "image"
     start_item_cluster(cluster)
     insert = "INSERT INTO app.blobs (id, number, value) VALUES (1, {}, 0x{})"
@@ -95,6 +100,8 @@ def test_export_with_damage_of_its_own_permits_no_discard(new_cluster: LocalClus
     start_returning_node(cluster)
     cluster.run_admin("compact", index=1)
     cluster.kill_nodes(1)
+    if has_other_damage:
+        flip_byte(*find_rows(cluster.nodes[1].data_directory, TABLE_FILES, 90)[-1])
     cluster.copy_disk(1, image_directory)
     flip_byte(*find_rows(image_directory, TABLE_FILES, 50)[-1])
     result = run_tidemark("recover", "--export", tmp_path / "partial", "--data-directory", image_directory)
@@ -107,7 +114,7 @@ def test_export_with_damage_of_its_own_permits_no_discard(new_cluster: LocalClus
     check_promise((result.returncode, is_refused), (1, True), "the refusal of the damaged export")
     export_and_discard(cluster, 1, tmp_path / "export")
     rows = run_statement(cluster, 0, f"SELECT number FROM {restore_export(cluster, tmp_path / 'export')}.blobs")
-    check_promise(len(rows), len(inserts), "the restored rows")
+    check_promise(len(rows) == len(inserts), not has_other_damage, "whether all rows are restored")
 
 
 def test_two_returning_copies_are_both_exported(new_cluster: LocalCluster, tmp_path: Path) -> None:

@@ -854,6 +854,21 @@ TEST_F(ArchiverTest, TableCreatedJustAfterTheTimeIsAbsent) {
   EXPECT_THAT(restore_keys(creation_micros).value(), IsEmpty());
 }
 
+// Across regions, the clock reading that dates a generation is about 40 ms behind the start of its CREATE.
+TEST_F(ArchiverTest, TableWithALaggingClockReadingIsAbsentBeforeItsCreation) {
+  constexpr ClockMicros kLeadMicros = 30'000;
+  cluster_.record.mutable_timestamp_schedule()->mutable_epochs(0)->set_lead_micros(kLeadMicros);
+  const ClockMicros start_micros = cluster_.now_micros += kSecond;
+  catalog::TableDescriptor& table = *cluster_.schema.mutable_tables(0);
+  table.mutable_statement_times()->set_creation_micros(start_micros + kLeadMicros);
+  table.mutable_generation_start()->set_generation(1);
+  table.mutable_generation_start()->set_clock_micros(start_micros - 40'000);
+  cluster_.now_micros += kSecond;
+  run_rounds(1);
+  ASSERT_EQ(get_refusal(start_micros - 100'000), "no table");
+  test::expect_open_bug("K1327", get_refusal(start_micros - 5'000) == "no table");
+}
+
 // K1327. The parameter is whether the generation follows a truncation, instead of having a write before the cut.
 class GenerationBeforeTheCutTest : public ArchiverTest, public testing::WithParamInterface<bool> {};
 
