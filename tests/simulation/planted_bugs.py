@@ -1363,6 +1363,8 @@ def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path,
     link_command = [word for word in shlex.split(link_line) if word not in (":", "&&")]
     # The objects also hold machine code, and optimizing the whole program again would occupy all cores.
     link_command.append("-fno-lto")
+    # The linker may also load the original object, for an inline function that the mutant lacks. The first one wins.
+    link_command.append("-Wl,--allow-multiple-definition")
     output_index = link_command.index("-o")
     link_command[output_index : output_index + 2] = [str(object_path), "-o", str(executable_path)]
     subprocess.run(link_command, cwd=build_directory, check=True)
