@@ -631,7 +631,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1324](bugs/K1324-restore-shifts-ttls-by-wall-offset.md) | A restore shortens TTLs by the difference of two clusters' wall offsets | partly fixed | `tests/regression/backup/test_restore_across_wall_offsets.py` |
 | [K1325](bugs/K1325-accepted-loss-before-first-round.md) | `repair --accept-loss` before a keyspace's first round leaves no gap | partly fixed | `ArchiverTest.AcceptedLossBeforeTheFirstRoundIsAGap`, `RecoveryGapTest`, `tests/regression/backup/test_archive_after_recovery.py`; `ArchiverTest.UndatedRecoveryBeforeTheFirstRoundIsAGap` is expected to fail |
 | [K1326](bugs/K1326-retention-change-before-first-round.md) | A raised retention discards the restore points of a keyspace without a round | partly fixed | `EarlyRetentionChangeTest`, `KeyspaceTest.FirstHistoryChangeRecordsTheInitialRetention`; `ArchiverTest.SeriesStartsAtTheCreationAfterUnrecordedRetentionChange` has the expected failure |
-| [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | fixed | `ArchiverTest.TableCreatedJustAfterTheTimeIsAbsent` |
+| [K1327](bugs/K1327-restore-has-table-created-just-after-time.md) | `restore --at` has an empty table whose `CREATE` started just after the time | partly fixed | `ArchiverTest.TableCreatedJustAfterTheTimeIsAbsent`; `ArchiverTest.TableWithALaggingClockReadingIsAbsentBeforeItsCreation` is expected to fail |
 | [K1306](bugs/K1306-unstamped-append-passes-barrier.md) | A list write without a timestamp that waited in a paused node undoes a later removal | fixed, except for K1466 | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.ListWriteDoesNotUndoLaterRemoval` |
 | [K1307](bugs/K1307-uncertain-writes-miss-each-other.md) | Two writes without timestamps that waited in one paused node can change their order | fixed | `tests/regression/write_order/test_uncertain_arrival.py`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneOfAnotherPausedNode`, `UncertainArrivalTest.WriteDoesNotUndoLaterOneThatAwaitsSync` |
 | [K1308](bugs/K1308-own-write-refuses-unstamped-successor.md) | After a stall, a list edit without a timestamp is refused because of its own connection | fixed | `UncertainArrivalTest.EditByIndexFollowsAssignmentOfItsConnection` |
@@ -680,7 +680,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1620](bugs/K1620-catalog-change-without-clock.md) | A schema or role change without a clock misleads later restores | fixed | `SessionTest.SchemaChangeNeedsTheClock`, `ArchiverTest.SuccessorWithTheSameCreationTimeDoesNotHideDroppedKeyspace` |
 | [K1621](bugs/K1621-archive-omits-new-keyspace.md) | `archive --once` exits with 0 although a new keyspace's first writes are not archived | fixed | `NewKeyspaceTest` and `ArchiverTest.SelectedKeyspaceThatLivesBetweenTwoRoundsIsArchived` in `tests/unit/cli/archiver_test.cc` |
 | [K1622](bugs/K1622-export-omits-unfinished-shards.md) | An export omits the shards of an unfinished rebuild without a warning | fixed | `tests/regression/recovery/test_incomplete_export.py::test_export_and_its_restore_name_the_missing_shards` |
-| [K1623](bugs/K1623-export-misses-erased-log-end.md) | An export does not notice that the end of a crashed node's log was erased | fixed | `tests/regression/recovery/test_incomplete_export.py::test_export_reports_erased_end_of_log` |
+| [K1623](bugs/K1623-export-misses-erased-log-end.md) | An export does not notice that the end of a crashed node's log was erased | partly fixed | `tests/regression/recovery/test_incomplete_export.py` |
 | [K1624](bugs/K1624-backup-replies-exceed-memory.md) | A backup of large partitions takes a small node past its memory limit | fixed | `tests/regression/memory/test_maintenance_memory.py::test_backup_of_large_partitions` |
 | [F56](bugs/F56-keyspace-drop-fails-other-tenants.md) | One `DROP KEYSPACE` of thousands of tables fails other tenants' writes | fixed | `JournaledStoreTest.ReclaimsABurstOfDropsInBoundedBatches` |
 | [F52](bugs/F52-index-makes-query-time-out.md) | An index makes a valid query time out, and fails other tenants' reads | fixed | `LookupCostTest` in `tests/unit/storage/secondary_index_test.cc` |
@@ -750,7 +750,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1762](bugs/K1762-late-range-deletion-stalls-loop.md) | One late DELETE of many ranges stalls its event loop | fixed | `WriteConflictTest.ManyRangesAreNotComparedInPairs` |
 | [K1763](bugs/K1763-write-behind-unprepared-use.md) | A write behind a prepared USE that gets Unprepared enters the previous keyspace | open | `PipeliningTest.WriteBehindAnUnpreparedUseEntersNoOtherKeyspace` |
 | [K1764](bugs/K1764-search-has-no-deadline.md) | Late range deletions get no response for up to a minute | fixed | `LateWriteGateTest.AbandonsRunningSearchAtItsTimeout` |
-| [K1740](bugs/K1740-discard-after-damaged-temporary-copy.md) | `recover --discard-exported` deletes an intact copy whose export is damaged | fixed | `tests/regression/recovery/test_export.py::test_export_with_damage_of_its_own_permits_no_discard` |
+| [K1740](bugs/K1740-discard-after-damaged-temporary-copy.md) | `recover --discard-exported` deletes an intact copy whose export is damaged | partly fixed | `tests/regression/recovery/test_export.py::test_export_with_damage_of_its_own_permits_no_discard` |
 | [K1741](bugs/K1741-space-check-uses-cluster-mean.md) | `node replace` accepts a spare that is too small for a node with large partitions | fixed | `RebalanceTest.ReplacementNeedsSpaceForTheStoreOfItsSource` |
 | [K1700](bugs/K1700-late-write-after-short-clock-stop.md) | After a short stop of a time server's hardware clock, a lagging client's write loses | open | `ClockFaultTest.WriteOfLaggingClientWinsAfterShortClockStop` |
 | [K1701](bugs/K1701-compaction-hides-journal-damage.md) | A compaction hides the damage of the lifecycle journal, and intact stores are quarantined | fixed | `JournaledStoreTest.KeepsDamagedRecordUntilLostEntriesAreRestored` |

@@ -23,6 +23,7 @@ The last round's `recovery_sum` in the label was rejected: a new archive has non
 ## What remains
 
 Release 0.6 records neither an accepted loss nor the time of a recovery. If no node has a clock, the row has the latest closed timestamp, which may precede a keyspace's creation.
+A recovery from two undetected old disks counts as lossless, so it has no row; a tester (a model) then restored 100 of 200 rows without a warning.
 
 ## Cost
 
