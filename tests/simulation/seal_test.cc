@@ -6,6 +6,7 @@
 #include "simulation/seal_workload.h"
 #include "simulation/slow_faults.h"
 #include "support/cluster_records.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -217,6 +218,26 @@ TEST_F(SealTest, VoidedEntryStaysVoidIfItsRecordIsDamaged) {
       damage_batch(get_node(3), directory, batch.position, DamageKind::kFlippedByte);
   }
   heal_and_expect_value("pending-key", std::nullopt);
+}
+
+// The acceptance of each attempt awaits a second copy of the other origin's entry, which the other's fence refuses.
+TEST_F(SealTest, OverlappingSealsOfTwoOriginsEnd) {
+  for (const uint32_t node_id : {2, 3}) {
+    set_isolated(node_id, true);
+    send_to_origin(node_id, "pending-key", read_clock());
+  }
+  simulator_.run_for(50ms);
+  cluster_.network.unblock_all();
+  size_t seal_count = 0;
+  for (Duration elapsed{}; elapsed < 30s; elapsed += 100ms) {
+    for (const RegionIndex region : {1, 2}) {
+      seal_stream(get_node(1), kShardId, region, read_clock(),
+                  [&seal_count](std::optional<Sequence> position) { seal_count += position ? 1 : 0; });
+    }
+    simulator_.run_for(100ms);
+  }
+  test::expect_open_bug("K1704", seal_count > 0);
+  check_convergence(cluster_);
 }
 
 // K1703. The parameter tells whether damage takes the log up to the voided entry, with the record of the rebuild's end.

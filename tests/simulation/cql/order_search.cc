@@ -1,6 +1,7 @@
 #include "simulation/cql/order_search.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 
@@ -110,8 +111,12 @@ class OrderSearch {
 
   // A write may precede one of its lower_writes_ only if a removal separates the two.
   [[nodiscard]] bool may_append_write(size_t index, WriteSet decided_writes) const {
-    const bool has_later_removal = (removals_ & ~decided_writes) != 0;
-    if (((predecessors_[index] | (has_later_removal ? 0 : lower_writes_[index])) & ~decided_writes) != 0) return false;
+    if ((predecessors_[index] & ~decided_writes) != 0) return false;
+    WriteSet awaited_writes = lower_writes_[index] & ~decided_writes;
+    for (WriteSet later_removals = removals_ & ~decided_writes; later_removals != 0;
+         later_removals &= later_removals - 1)
+      awaited_writes &= predecessors_[std::countr_zero(later_removals)];
+    if (awaited_writes != 0) return false;
     for (auto earlier = order_.rbegin(); earlier != order_.rend(); ++earlier) {
       if ((removals_ & select_write(earlier->index)) != 0) break;
       if ((lower_writes_[earlier->index] & select_write(index)) != 0) return false;
