@@ -758,3 +758,5 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1702](bugs/K1702-batch-conflicts-with-next-write.md) | After a change of the default TTL, a logged batch conflicts with the next write of its connection | fixed | `DefaultTtlChangeTest.BatchSucceedsBeforeNextWriteOfItsConnection` |
 | [K1743](bugs/K1743-backup-of-large-cells-spills.md) | A backup of large cells can take a small node past its memory limit | open | `tests/regression/memory/test_maintenance_memory.py::test_backup_of_large_cells_needs_no_spilling` |
 | [K1703](bugs/K1703-replay-commits-voided-entries.md) | After log damage, a rebuilt replica applies writes that it has refused | fixed | `RebuiltOriginSealTest.VoidedEntryStaysVoidAfterRestart` |
+| [K1704](bugs/K1704-overlapping-seals-block-each-other.md) | Overlapping seals of two running origins block each other | open | `SealTest.OverlappingSealsOfTwoOriginsEnd` |
+| [K1705](bugs/K1705-crash-beside-handover-fails-requests.md) | A node's failure just before a move's handover fails requests of that shard | open | `OpenBugTest.CrashBesideMoveFailsNoRead` |

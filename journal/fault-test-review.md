@@ -425,13 +425,14 @@ A model that wrote none of these checks made the changes. They have had no secon
 | δ for a request without a timestamp | Kept, for [K660](bugs/K660-falling-constant-widens-removal.md) and K1782. The measured lag can only lower the injected bound. |
 | A refuted condition has no position; decreasing timestamps on one connection | Kept, for [L15](bugs/L15-refutation-shows-writes-out-of-order.md) and [K1781](bugs/K1781-new-call-joins-equal-write.md). The model's other exemptions permit only histories with the same data, and stand for no bug. |
 | Faults of two nodes excuse every transient failure until convergence; TTLs may be 450 ms off after a fault | **Not narrowed.** The faults of a seed lie within 12 s, and a recovery may take 30 s, so an end of the excuse would change little. No document states the 450 ms. |
-| One undecided partition per run | **Not restored.** It is a limit of the search, and stands for no bug. Of 27,918 partitions, none was undecided. |
+| One undecided partition per run | **Not restored.** It is a limit of the search, and stands for no bug. One fresh seed below failed for two. |
 | Damage on two replicas beside other faults | **Not restored**, for [K9](bugs/K9-blocked-repair.md). In a trial of 1,000 such seeds, two ended with a replica that still waited for its snapshot. A third failure was [K1701](bugs/K1701-compaction-hides-journal-damage.md). None had a wrong answer. |
 | `PacedRecoveryTest` was not shown to detect K241 | It now has a planted bug, the window without the overhead of its writes. |
 | The ledger of `accident` bypasses the export's code | **Not restored.** The simulation has no RocksDB directory. |
 | `catalog`: since `e0997a60`, a write after a `DROP` carried guards, so the floor alone passed | **Partly restored.** Each seed now ends with 4 s of statements without faults, where a write without guards must be refused 2 s after the answer. Its planted bug failed 3 of the first 16 seeds. Beside faults, only `RoundTripTest.DropWaitsForItsFenceBesideLaggingReplica` requires the fence at the answer. |
 | `schema_accident`: since `e0997a60`, any drop within 2 s of the crash excused a refused merge | **Narrowed** to a successful drop after which the other replicas applied entries that the survivor lacks. That held for 94 of the 156 successful ones in 1,500 seeds. |
 | `FloorIsPublishedInOneRoundTrip`: 66 ms instead of 5 ms, since `e0997a60` | **Weaker by design**: a publication [now takes a round trip](regional-probes.md#cost). |
+| `BacklogTest`: a transient of 3.5 s instead of 3 s, since `e0997a60` | **Restored.** |
 
 | Failing seed, on `c17a1c3f` | Diagnosis |
 | --- | --- |
@@ -440,6 +441,31 @@ A model that wrote none of these checks made the changes. They have had no secon
 | `cql` 600114, with `equal_timestamps,pipelining,retries` | **[K1273](bugs/K1273-overlapping-attempt-undoes-tied-write.md).** After `Unprepared`, a speculative attempt followed the next write with its timestamp on two other connections, before that had committed. |
 | `tenant_removal` with `USING TIMESTAMP` | **The model.** It ordered a backdated write before an earlier drop. Explicit timestamps now order only writes that no removal separates. 150 seeds passed. |
 | `driver` 999, without the waiver | **The product**: K1700. |
+
+#### Fresh seeds
+
+31,540 fresh seeds ran on six builds from `c17a1c3f` to `35fd2c53`, so none ran on the final code. Six failed. A further 2,000 seeds of four scenarios ran with the fix of K1703, and one failed.
+
+| Scenario | Seeds |
+| --- | --- |
+| `cql`, with random features and with those of up to ten selections | 10,730 |
+| `replication` | 6,000 |
+| `driver` | 2,250 |
+| `seal` | 1,680 |
+| `accident`, `batch`, `damage` | 1,500 each |
+| `schema_accident` | 1,400 |
+| `directory`, `outage`, `serial` | 840 each |
+| `catalog`; `membership` | 600; 560 |
+| `eviction`, `seal_damage` | 520 each |
+| `roles`; `lost_votes` | 156; 104 |
+
+| Failing seed | Diagnosis |
+| --- | --- |
+| `seal` 174069118 | A refused write took effect: [K1703](bugs/K1703-replay-commits-voided-entries.md), fixed. |
+| `cql` 172000060 and 172012083 | A batch timed out without a fault: [K1702](bugs/K1702-batch-conflicts-with-next-write.md), fixed. |
+| `seal_damage` 175000138 | No convergence: [K1704](bugs/K1704-overlapping-seals-block-each-other.md), open. |
+| `cql` 176012128 | A read failed beside one lost node and a move: [K1705](bugs/K1705-crash-beside-handover-fails-requests.md), open. The model still reports it. |
+| `cql` 174136039, with `tenant_removal,explicit_timestamps` | The search exceeded its limit for two partitions, which **remain unchecked**. Pruning the orders that no removal permits did not help. |
 | `driver` 171005063 | **The simulation.** A write that was 14 ms old counted as late. Nodes that are no time servers lacked their own region, and so the link floor, as they once did in `cql`. |
 
 ### The Python checks against release 0.6

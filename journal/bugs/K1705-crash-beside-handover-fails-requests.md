@@ -7,7 +7,7 @@
 ## Symptom
 
 At round trips of 200 ms, a replica moves in one region while the node of another region's replica fails. Strong reads through a healthy node then fail for up to half a second (DRIVER.2).
-In the test, that followed 5 of 11 crashes, all in the move's first 1.4 s. No answer was wrong. Shorter round trips were not tried.
+In the test, that followed 5 of 11 crashes, all in the first 1.4 s of the move. No answer was wrong. Shorter round trips were not tried.
 
 ## Cause
 
