@@ -1033,7 +1033,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "leaving the fence of an answered drop to the replicas",
         "src/catalog/table_operations.cc",
-        "finish_table_operation(\n                context, table, [](const absl::Status& /*status*/) {}, is_announced);",
+        "finish_table_operation(\n"
+        "                context, table, [](const absl::Status& /*status*/) {}, is_announced);",
         "",
         "catalog",
     ),
