@@ -94,7 +94,6 @@ lint: packages configure
 	scripts/lint.sh
 
 test-asan: SANITIZER := address,undefined
-test-asan: export LSAN_OPTIONS := suppressions=$(CURDIR)/scripts/lsan_suppressions.txt
 test-tsan: SANITIZER := thread
 test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/scripts/tsan_suppressions.txt
 test-asan test-tsan: test-%: packages

@@ -21,4 +21,4 @@ The two tests of calls beside a paused node keep the default keepalive, because 
 
 ## Cost
 
-The session still waits 12 s. Each connection sends an `OPTIONS` every 2 s.
+The session still waits 12 s. Each connection sends an `OPTIONS` every 2 s. The driver now gives up a node that is paused for longer. With one node in the region, a pause of 16 s therefore failed 22 to 103 calls per client, against at most one (one run).

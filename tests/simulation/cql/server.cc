@@ -140,3 +140,9 @@ ServerDirectory::ServerDirectory(Cluster& cluster, bool is_authentication_enable
 }
 
 }  // namespace tidemark::simulation::application
+
+#ifdef __SANITIZE_ADDRESS__
+// A simulated crash destroys a request without answering it. Those that wait for it then keep their connection alive,
+// and it keeps them. A real process has exited by then.
+extern "C" const char* __lsan_default_suppressions() { return "leak:RequestSequencer::try_start_stage"; }
+#endif
