@@ -61,3 +61,8 @@ At 60,000 writes/s, a node with three replicas receives 700 writes/s, or 0.37 MB
 absence is 2.5 million entries, or about 15 s on one core at [the measured rate](release-0.3-figures.md) for
 small updates. A peer keeps them in [backlogs](../docs/replication.md), so the default log cap lasts about 13 hours; after
 that, the node takes a snapshot, which is slower than a rebuild, because it merges into existing data.
+
+## The log of release 0.7
+
+One run of `make bench-capacity ARGUMENTS="--records 200000 --memory-mib 512"` at `c17a1c3f`, on two cores of a busy machine, gave 382.9 bytes per record on disk and **1,060.7 in the log**, twice the figure above.
+The cause was not traced. Runs with 600,000 records on 0.6 and 0.7 did not finish their load within 240 s, at load averages of 100 to 160. The manual uses the higher figure.

@@ -57,7 +57,7 @@ So does [K930](bugs/K930-restore-tears-batch-between-truncations.md), which was 
 
 ## Cost
 
-[Performance](../docs/performance.md#point-in-time-restore) has the figures. The restore misses its target, for the reasons below. With and without a history, the write p99 over
+[The runs of that time](release-0.4-and-0.5-figures.md#release-06-before-its-optimized-build) have the figures. The restore misses its target, for the reasons below. With and without a history, the write p99 over
 all regions was 101 to 125 ms and 88 to 108 ms, so "no added latency" is not shown. One run on three nodes of a loaded machine, at 10,000 updates per second, cost 55% more CPU.
 Of three more runs of an earlier commit, two gave the same picture, and one ended with a single refused late write.
 

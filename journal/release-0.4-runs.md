@@ -1,6 +1,6 @@
 # Runs of release 0.4
 
-All machines were otherwise idle AMD EPYC virtual machines. [Performance](../docs/performance.md) has the summary.
+All machines were otherwise idle AMD EPYC virtual machines. [The figures](release-0.4-and-0.5-figures.md) have the summary.
 The sections are in the order of the runs; [the last two](#later-benchmarks) describe the release.
 
 ## Thirty machines

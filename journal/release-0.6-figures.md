@@ -1,6 +1,6 @@
 # The runs behind release 0.6's figures
 
-[Performance](../docs/performance.md) has the commands. Each cell lists the runs in their order. `TIDEMARK_BINARY` selected the release, except in the fault runs,
+[The summary](#the-manuals-former-summary) has the commands. Each cell lists the runs in their order. `TIDEMARK_BINARY` selected the release, except in the fault runs,
 where each release used its own benchmark.
 
 ## Requests per CPU second
@@ -46,3 +46,65 @@ East's write p99 in the first second, and in the worst later one. The host withh
 | Kill | 132, 110, 127; 82, 83, 83 | 459, 410, 536; 131, 131, 131 | 284, 754, 285; 547, 1,091, 546 |
 
 West's writes beside a slow disk in east are slower than on 0.5. The cause was not traced.
+
+## The manual's former summary
+
+Each figure is the median (worst) of the runs above, in ms for east / west / europe.
+
+### Latency beside a slow or failed node
+
+Nine nodes at 3,600 requests/s, through gocql with the [recommended settings](../docs/drivers.md) and `LOCAL_QUORUM` reads. One node in east has the fault, and clients keep
+using it. Commit `885b4bf` with the object cache, without the [profile](../docs/development.md#the-optimized-build):
+
+```sh
+make bench-faults ARGUMENTS="--speculation-ms 200 --repeats 1 --fault-seconds 3 --warmup 2 --cassandra-warmup 30 --faults slow-disk cpu jitter wan-cut pause kill"
+```
+
+Cells are the median of each run's p99 in its worst second. No request failed, and Tidemark returned no stale read.
+
+| Fault | Writes, first second | Later | East's reads, first second |
+| --- | --- | --- | --- |
+| None | 62 / 62 / 82 | | 1.0 |
+| Slow disk | 83 / **187** / 146 | 82 / **187** / 142 | 1.3 |
+| CPU starvation | 377 / **189** / 145 | 390 / **188** / 143 | 181 |
+| Jitter | 145 / 143 / 145 | 147 / 143 / 142 | 122 |
+| WAN links cut | **322** / 145 / 145 | 62 / 62 / 82 | 174 |
+| Pause | 283 / 145 / 145 | 283 / 142 / 142 | 282 |
+| Kill | **127** / 145 / 144 | 83 / 142 / 142 | 82 |
+
+The target is 10% above the new minimum, plus the driver's speculation delay for a paused coordinator. A starved or jittery coordinator has none in its own
+region. The worst runs had 227 and 235 in west for a slow disk and starvation, and 132 in east after a kill. Release 0.5 had 146 in west for a slow disk.
+
+| East's writes: first second, later | 0.6 | 0.5 | Cassandra |
+| --- | --- | --- | --- |
+| No fault | 62 | 131 | 67 |
+| Slow disk | 83, 82 | 131, 131 | 128, 123 |
+| WAN links cut | 322, 62 | 323, 131 | 269, 272 |
+| Pause | 283, 283 | 474, 332 | 310, 1,667 |
+| Kill | 127, 83 | 459, 131 | 285, 547 |
+
+The host withheld CPU time during one run of Cassandra and one of 0.5, which raises their medians to the worse of their other two runs.
+
+### Requests per CPU second
+
+Three saturated nodes of two cores each, without WAN delay, on Zipf keys. CPU time covers all replicas. Commit `cd4cb466`, after `make profile`:
+
+```sh
+make bench-compare ARGUMENTS="--systems tidemark --repeats 1 --workloads update,read,scan append batch --cores-per-node 2 --memory-mib 4096 --records 100000 --warmup 2 --duration 6"
+```
+
+| Workload | 0.6 | 0.5 | Ratio | Target | Baseline | Cassandra |
+| --- | --- | --- | --- | --- | --- | --- |
+| Update | 46,200 (44,500) | 46,800 (46,400) | **0.99** | 2 | 68,200 (64,600) | 2,400 (2,010) |
+| Point read | 162,600 (152,900) | 113,000 (108,300) | **1.44** | 2 | 97,300 (92,600) | |
+| Scan of 100 rows | 4,620 (4,610) | 4,010 (3,880) | **1.15**, within the noise | 1.5 | | |
+| Append | 28,600 (27,800) | 31,900 (28,000) | **0.90**, within the noise | 1.5 | | |
+| Batch of 10 rows | 4,550 (4,420) | 1,540 (1,530) | Not comparable | 1.5 | | |
+| Write of 1 MB | 167 (163) | 147 (119) | **1.14** | 1.5 | | |
+
+- The released profile and code, on another such machine and without 0.5 beside them, made 54,100 (51,300) updates and 178,100 (173,800) point reads.
+- Updates are **19 times** Cassandra's with group commit, and 17 times its best run. The target is 20.
+- The baseline's updates cost a third less. It lacks the version lead, and the checks of the [order of writes](../docs/write-order.md).
+- The batches overloaded 0.5, which failed 19,000 to 62,000 of them in each run. No other request failed.
+- 16,384 requests were in flight, but 4,096 on the baseline, 2,048 on Cassandra, and 64 of 1 MB. Cassandra warmed up for 30 s.
+- The runs are too short for much compaction, and one binary's runs can differ by 25%. [The journal](write-cost.md#what-remains) lists the remaining costs.

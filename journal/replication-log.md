@@ -87,7 +87,7 @@ that, the simulated 2 MiB disk refuses writes after 944,000 bytes of values.
 
 ## Measuring the log
 
-`ninja -C build/release log_benchmark && build/release/log_benchmark --directory /tmp/log --rate 600 --batch-bytes 200`
+`ninja -C build/release log_benchmark && build/release/log_benchmark --directory build/log --rate 600 --batch-bytes 200`
 appends in an open loop and prints throughput, CPU time per batch and latency percentiles.
 
 ## The steps of a recovery

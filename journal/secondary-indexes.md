@@ -53,7 +53,7 @@ so was the state of many indexes ([K788](bugs/K788-many-indexes.md)).
 ## Measurements
 
 `bench/indexes.py`, 10 million rows, 9 nodes on 12 cores of a machine whose load average was 45 to 130 on 32 cores. The loads are single runs, and
-were not alternated. [The manual](../docs/indexes.md#cost) has the last two clusters.
+were not alternated. [The tables below](#the-last-two-clusters) have the last two clusters.
 
 | Change | Before | After |
 | --- | --- | --- |
@@ -65,6 +65,26 @@ none of nine did (22 to 729 ms), and reads by key had a p99 of 4 to 49 ms. No ru
 
 In a profile of look-ups and the idle work beside them, 38% of the time is RocksDB's iterator, one for each shard, and 23% is system calls. A prefix Bloom filter on the
 term could spare the 255 seeks that find nothing. I did not try it.
+
+### The last two clusters
+
+`make bench-indexes` loads 10 million rows of about 100 bytes into 9 nodes on the reference WAN, and looks up a unique value 100 times a second in an open loop.
+These figures are from two clusters, one with `ARGUMENTS=--index-first`, and three runs of 10 s on each. All processes shared 12 cores of an AMD EPYC with other
+work, which caused the slow runs.
+
+| Read | p50, ms | p99 of the six runs, ms | CPU of all nodes, ms |
+| --- | --- | --- | --- |
+| By primary key, `LOCAL_ONE` | 1 | 1.4, 1.7, 1.7, 4.4, 5.7, 6.9 | Below the noise |
+| Look-up, `LOCAL_ONE` | 4 to 10 | 11, 11, 12, 12, 19, 38 | 7 to 11 |
+| Look-up, `LOCAL_QUORUM` | 5 to 12 | 11, 11, 11, 27, and 130 and 138 in each cluster's first | 7 to 10 |
+| Look-up, `QUORUM` | 65 to 74 | 88, 90, 91, 101, 107, 124 | 10 to 11 |
+| The same condition without an index | 17,000, in one run | | |
+
+| Work | Time | CPU of all nodes |
+| --- | --- | --- |
+| Loading the rows without an index | 70 s | 288 s |
+| Loading them with the index | 78 s | 396 s, and about 60 s afterwards |
+| Building the index of the loaded table | 72 s | 250 s |
 
 ## Checks
 

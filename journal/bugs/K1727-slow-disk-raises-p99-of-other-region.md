@@ -6,7 +6,7 @@
 
 ## Symptom
 
-West's p99 is [187 ms](../../docs/performance.md#latency-beside-a-slow-or-failed-node), against 146 ms on release 0.5.
+West's p99 is [181 ms](../../docs/performance.md#latency-beside-a-slow-or-failed-node), against 225 ms on release 0.6 in the same runs, and 146 ms on 0.5 in earlier ones.
 
 ## Cause
 
