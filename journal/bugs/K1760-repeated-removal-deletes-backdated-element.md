@@ -18,6 +18,7 @@ A removal gets `WriteTimeout` without effect if it matches an element with an ex
 For an assigned element, the removal makes the check of F6, without the search for shifted indexes, which would refuse concurrent removals from a backfilled list.
 
 The first version also refused a removal that was pipelined behind the assignment with the same timestamp. So a follower, or a request without a timestamp, ignores the assignments up to its own clock reading.
+That correction caused [K1805](K1805-paused-removal-deletes-backdated-element.md).
 
 Skipping the element was rejected: the removal of a client whose clock is behind would then be lost silently.
 

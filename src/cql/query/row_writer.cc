@@ -181,7 +181,7 @@ void RowWriter::remove_elements(const Column& column, const ValueList& elements)
   if (list == nullptr) return;
   std::erase_if(list->elements, [&](const ListElement& element) {
     if (!keys.contains(encode_ordered(element_type, element.value))) return false;
-    if (partition_.versions) check_removed_element(partition_.versions->assigned, column, *list, element);
+    if (partition_.versions) check_removed_element(partition_.versions->max_predecessor, column, *list, element);
     const bool is_updated = is_updated_assigned_element(element.key, element.value);
     delete_list_element(column, element.key, /*spares_assigned_key=*/is_updated);
     partition_.removes_updated_element |= is_updated && is_assigned_element_key(element.key);

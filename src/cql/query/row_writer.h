@@ -33,6 +33,8 @@ struct PlainWriteVersions {
   // Lists are read at `assigned`. The client of a late write may have seen the expiries up to this time.
   ClockMicros max_expiry_micros = 0;
   IncrementId increment_id;
+  // A request with a higher version may be the later one. Below `assigned` if the arrival is uncertain.
+  Version max_predecessor;
 };
 
 struct PartitionWrite {

@@ -273,7 +273,7 @@ class WriteExecution final : public Execution {
     evaluation.mutations.set_versions(
         {assigned_.version, assigned_.is_certain() ? assigned_.version : Version{assigned_.max_visible_micros + 1},
          assigned_.is_certain() ? 0 : assigned_.arrival_micros,
-         request_id_.value_or(make_increment_id(assigned_.version))});
+         request_id_.value_or(make_increment_id(assigned_.version)), get_max_predecessor()});
     if (std::ranges::any_of(statements_, has_timestamp_clause)) [[unlikely]] {
       evaluation.mutations.check_timestamp_overlaps(assigned_.start.micros);
     }
@@ -384,6 +384,10 @@ class WriteExecution final : public Execution {
   }
   [[nodiscard]] bool is_follower() const {
     return assigned_.is_ranked && (assigned_.version.logical_counter & kFollowerRank) != 0;
+  }
+  // See PlainWriteVersions::max_predecessor.
+  [[nodiscard]] Version get_max_predecessor() const {
+    return assigned_.has_uncertain_arrival() ? assigned_.get_min_version() : assigned_.version;
   }
   [[nodiscard]] bool needs_intents() const { return is_logged_ && get_partitions().size() > 1; }
   [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - assigned_.start.time; }
@@ -529,7 +533,7 @@ class WriteExecution final : public Execution {
       // follower, or a request without a timestamp, is ordered after the tied ones.
       const bool counts_ties = assigned_.is_ranked && !is_follower();
       check_probe({}, finish_part(partition, *partition.removal_probe, Version{UINT64_MAX}),
-                  assigned_.version.clock_micros + (counts_ties ? 0 : 1));
+                  get_max_predecessor().clock_micros + (counts_ties ? 0 : 1));
     }
     co_await operations_.wait_for_all();
     co_return are_unchanged ? absl::OkStatus() : describe_timeout(Effect::kNone);

@@ -957,6 +957,23 @@ TEST_F(UncertainArrivalTest, ListWriteDoesNotUndoLaterRemoval) {
   EXPECT_GE(acknowledged_count, 12);
 }
 
+// K1805. The removal's version is that of the end of its interval, and exceeds that of the later request.
+TEST_F(UncertainArrivalTest, RemovalSparesBackdatedElementOfLaterRequest) {
+  for (const std::string value : {"[7]", "l + [7]", "[7] + l"}) {
+    execute_statement("UPDATE {table} SET l = null WHERE {row}");
+    simulator_.run_for(2s);
+    pause_node(kEurope, 600ms);
+    start_unstamped(kEurope, "UPDATE {table} SET l = l - [7] WHERE {row}");
+    simulator_.run_for(200ms);
+    execute_statement("UPDATE {table} USING TIMESTAMP {past} SET l = " + value + " WHERE {row}", kWest);
+    simulator_.run_for(100ms);
+    extend_interval(kEurope);
+    wait_for_calls();
+    simulator_.run_for(3s);
+    EXPECT_THAT(read_column("l"), ElementsAre(7)) << value;
+  }
+}
+
 // K1307
 TEST_F(UncertainArrivalTest, WriteDoesNotUndoLaterOneOfAnotherPausedNode) {
   int acknowledged_count = 0;
