@@ -760,3 +760,5 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1703](bugs/K1703-replay-commits-voided-entries.md) | After log damage, a rebuilt replica applies writes that it has refused | fixed | `RebuiltOriginSealTest.VoidedEntryStaysVoidAfterRestart` |
 | [K1704](bugs/K1704-overlapping-seals-block-each-other.md) | Overlapping seals of two running origins block each other | open | `SealTest.OverlappingSealsOfTwoOriginsEnd` |
 | [K1705](bugs/K1705-crash-beside-handover-fails-requests.md) | A node's failure just before a move's handover fails requests of that shard | open | `OpenBugTest.CrashBesideMoveFailsNoRead` |
+| [K1805](bugs/K1805-paused-removal-deletes-backdated-element.md) | A paused removal without a timestamp deletes an element that a later request added USING TIMESTAMP | fixed | `UncertainArrivalTest.RemovalSparesBackdatedElementOfLaterRequest` |
+| [K1806](bugs/K1806-batch-conflicts-with-next-assignment.md) | After a change of the default TTL, a logged batch conflicts with its connection's next assignment of a collection | fixed | `DefaultTtlChangeTest.BatchSucceedsBeforeNextAssignmentOfItsCollection` |

@@ -15,7 +15,7 @@ A later write of the same connection is no conflict, but the event loop looked f
 
 ## Fix
 
-The loop also looks among its timely writes, for one of the same connection with a higher clock reading.
+The loop also looks among its timely writes, for one of the same connection with a higher clock reading. Collections needed [K1806](K1806-batch-conflicts-with-next-assignment.md).
 
 ## Cost
 

@@ -289,6 +289,15 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
     if (stored.is_element) written.element_version = std::max(written.element_version, stored.version);
     if (stored.is_element == written.is_element) record_overwrite(stored.version);
     if (is_same_change(stored, written)) continue;
+    if (written.is_element && !stored.is_element && is_sent_later_ && !is_ballot_version(stored.version)) {
+      // A deletion has its request's version, and the tombstone of an assignment the previous one.
+      Version request_version = stored.version;
+      if (request_version.writer_id + 1 == version_.writer_id) ++request_version.writer_id;
+      if (is_sent_later_(request_version)) {
+        record_override(request_version);
+        continue;
+      }
+    }
     if (compares_elements && written.is_element && !stored.is_element) {
       written.assignment_version = std::max(written.assignment_version, stored.version);
       continue;

@@ -40,5 +40,30 @@ TEST_F(DefaultTtlChangeTest, BatchSucceedsBeforeNextWriteOfItsConnection) {
   EXPECT_THAT(read.find_result()->rows, testing::ElementsAre(ResultRow{{"a", {2}}, {"b", {1}}}));
 }
 
+// K1806. The tombstone of the second write hides the elements of the first.
+TEST_F(DefaultTtlChangeTest, BatchSucceedsBeforeNextAssignmentOfItsCollection) {
+  const std::string other_table_name = workload_.history.tables.back().get_qualified_name();
+  int batch_number = 0;
+  for (const bool is_deletion : {false, true}) {
+    const std::string assignments = fmt::format("l = [1], b = {}", ++batch_number);
+    const Call& batch = start_call(
+        0, {.statements = {{format_update(table_name_, assignments)}, {format_update(other_table_name, "a = 1")}},
+            .batch_type = BatchType::kLogged,
+            .consistency = Consistency::kQuorum});
+    const Call& write = start_call(0, format_update(table_name_, is_deletion ? "l = null" : "l = [2]"));
+    wait_for_calls();
+    EXPECT_EQ(batch.get_outcome(), Outcome::kSuccess) << batch.describe_call();
+    EXPECT_EQ(write.get_outcome(), Outcome::kSuccess) << write.describe_call();
+
+    const Call& read = start_call(0, fmt::format("SELECT b, l FROM {} WHERE k = {} AND c = 0", table_name_, key_));
+    wait_for_calls();
+    ASSERT_NE(read.find_result(), nullptr) << read.describe_call();
+    ASSERT_EQ(read.find_result()->rows.size(), 1);
+    ResultRow row = read.find_result()->rows.front();
+    EXPECT_EQ(row["b"], Value{batch_number});
+    EXPECT_EQ(row["l"], is_deletion ? Value() : Value{2});
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::simulation::application
