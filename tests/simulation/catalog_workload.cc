@@ -497,6 +497,7 @@ void run_workload(Simulator& simulator, bool has_roles) {
   check_convergence(cluster);
   simulator.run_for(seconds(30));
   check_convergence(cluster);
+  workload.check_final_state();  // Later statements could finish the operations that the faults have interrupted.
   workload.run_without_faults();
   workload.check_final_state();
   check_lifecycle_journals(cluster);

@@ -36,6 +36,7 @@ struct Pair {
   Driver& second_driver;
   Call first;
   Call second;
+  Duration second_answer_time = Duration::max();
 };
 
 struct TimeServerStop {
@@ -230,7 +231,7 @@ class PairWorkload {
     pair.first = make_call(cluster_.draw_shard(), pair.key, kFirstValue, false);
     const auto second_value = simulator_.draw_chance(0.5) ? std::optional<std::string_view>("second") : std::nullopt;
     pair.second = make_call(pair.first.shard_id, pair.key, second_value, simulator_.draw_chance(0.5));
-    pair.second.on_done = [] {};
+    pair.second.on_done = [this, &pair] { pair.second_answer_time = simulator_.get_time(); };
     pair.first.on_done = [this, &pair] {
       if (pair.trigger == Trigger::kAnswer) pair.second_driver.start_call(pair.second, cluster_.draw_node());
     };
@@ -271,8 +272,10 @@ class PairWorkload {
     time_server_stops_.push_back({node_id, now, is_majority ? Duration::max() : now + duration + kStopRecoveryTime});
   }
 
-  [[nodiscard]] bool follows_time_server_stop(const Call& call) const {
-    return std::ranges::any_of(call.attempts, [this](const Attempt& attempt) {
+  // Ignores the attempts that arrive after `answer_time`, since the call's order must not depend on them.
+  [[nodiscard]] bool follows_time_server_stop(const Call& call, Duration answer_time) const {
+    return std::ranges::any_of(call.attempts, [this, answer_time](const Attempt& attempt) {
+      if (attempt.arrival_time > answer_time) return false;
       return attempt.version && std::ranges::any_of(time_server_stops_, [&attempt](const TimeServerStop& stop) {
                return stop.start_time <= attempt.arrival_time && attempt.arrival_time < stop.recovery_time;
              });
@@ -285,7 +288,7 @@ class PairWorkload {
       if (!attempt.version) continue;
       promise = find_promise(pair, attempt, has_epochs_, has_node_faults_);
       // K1700: the bounds can be too low after such a stop, so only the timestamps still order two writes.
-      if (stops_all_clocks_ && follows_time_server_stop(pair.second) &&
+      if (stops_all_clocks_ && follows_time_server_stop(pair.second, pair.second_answer_time) &&
           pair.second.attempts.front().timestamp_micros <= attempt.timestamp_micros)
         promise = "";
       if (promise.empty())

@@ -56,6 +56,28 @@ class OpenBugTest : public ScriptedCluster {
     for (LogPosition position = find_position(first_key); position <= last_position; position += kDamageStrideBytes)
       damage_batch(node, directory, position, DamageKind::kFlippedByte);
   }
+
+  // Europe's replica moves between nodes 3 and 6. With `has_crashes`, west's crashes at various times of the move.
+  size_t count_failed_reads_during_moves(bool has_crashes) {
+    cluster_.network.set_round_trips({200ms, 200ms, 200ms});
+    simulator_.run_for(15s);
+    size_t failure_count = 0;
+    uint32_t target_id = 3;
+    for (Duration delay{}; delay <= 2s; delay += 200ms) {
+      target_id = target_id == 3 ? 6 : 3;
+      cluster_.start_move(kShardId, NodeId{target_id});
+      if (has_crashes) simulator_.schedule_event(delay, [this] { get_node(2).crash_node(/*loses_power=*/false); });
+      for (Duration elapsed{}; elapsed < 5s; elapsed += 100ms) {
+        start_read(4, "key", ReadLevel::kStrong,
+                   [&](const Answer& answer) { failure_count += answer.outcome == Outcome::kSuccess ? 0 : 1; });
+        simulator_.run_for(100ms);
+      }
+      if (has_crashes) get_node(2).start_node();
+      check_convergence(cluster_);
+      simulator_.run_for(10s);
+    }
+    return failure_count;
+  }
 };
 
 TEST_F(OpenBugTest, ConsecutiveDamagedRecordsInTwoLogsAreRepaired) {
@@ -77,26 +99,13 @@ TEST_F(OpenBugTest, ConsecutiveDamagedRecordsInTwoLogsAreRepaired) {
     EXPECT_EQ(read_value(1, make_key(index), ReadLevel::kStrong).value, "value");
 }
 
-// Europe's replica moves between nodes 3 and 6, and west's crashes at various times of the move.
+// The control of K1705.
+TEST_F(OpenBugTest, MoveWithoutCrashFailsNoRead) {
+  EXPECT_EQ(count_failed_reads_during_moves(/*has_crashes=*/false), 0);
+}
+
 TEST_F(OpenBugTest, CrashBesideMoveFailsNoRead) {
-  cluster_.network.set_round_trips({200ms, 200ms, 200ms});
-  simulator_.run_for(15s);
-  size_t failure_count = 0;
-  uint32_t target_id = 3;
-  for (Duration delay{}; delay <= 2s; delay += 200ms) {
-    target_id = target_id == 3 ? 6 : 3;
-    cluster_.start_move(kShardId, NodeId{target_id});
-    simulator_.schedule_event(delay, [this] { get_node(2).crash_node(/*loses_power=*/false); });
-    for (Duration elapsed{}; elapsed < 5s; elapsed += 100ms) {
-      start_read(4, "key", ReadLevel::kStrong,
-                 [&](const Answer& answer) { failure_count += answer.outcome == Outcome::kSuccess ? 0 : 1; });
-      simulator_.run_for(100ms);
-    }
-    get_node(2).start_node();
-    check_convergence(cluster_);
-    simulator_.run_for(10s);
-  }
-  test::expect_open_bug("K1705", failure_count == 0);
+  test::expect_open_bug("K1705", count_failed_reads_during_moves(/*has_crashes=*/true) == 0);
 }
 
 }  // namespace

@@ -64,6 +64,26 @@ class SealTest : public ScriptedCluster {
     ASSERT_EQ(get_node(3).find_replica_status(kShardId)->pending_entry_count, 1);
   }
 
+  // Gives each origin in `regions` a pending entry, and requests its seal every 100 ms. Returns how many succeed.
+  size_t count_seals(const std::vector<RegionIndex>& regions) {
+    for (const RegionIndex region : regions) {
+      const uint32_t node_id = region + 1;
+      set_isolated(node_id, true);
+      send_to_origin(node_id, "pending-key", read_clock());
+    }
+    simulator_.run_for(50ms);
+    cluster_.network.unblock_all();
+    const auto seal_count = std::make_shared<size_t>(0);
+    for (Duration elapsed{}; elapsed < 30s; elapsed += 100ms) {
+      for (const RegionIndex region : regions) {
+        seal_stream(get_node(1), kShardId, region, read_clock(),
+                    [seal_count](std::optional<Sequence> position) { *seal_count += position ? 1 : 0; });
+      }
+      simulator_.run_for(100ms);
+    }
+    return *seal_count;
+  }
+
   void expect_value(const std::vector<uint32_t>& node_ids, const std::string& key,
                     const std::optional<std::string>& expected_value) {
     for (const uint32_t node_id : node_ids) {
@@ -220,23 +240,15 @@ TEST_F(SealTest, VoidedEntryStaysVoidIfItsRecordIsDamaged) {
   heal_and_expect_value("pending-key", std::nullopt);
 }
 
+// The control of K1704.
+TEST_F(SealTest, OverlappingSealsOfOneOriginEnd) {
+  EXPECT_GT(count_seals({kEurope}), 0);
+  check_convergence(cluster_);
+}
+
 // The acceptance of each attempt awaits a second copy of the other origin's entry, which the other's fence refuses.
 TEST_F(SealTest, OverlappingSealsOfTwoOriginsEnd) {
-  for (const uint32_t node_id : {2, 3}) {
-    set_isolated(node_id, true);
-    send_to_origin(node_id, "pending-key", read_clock());
-  }
-  simulator_.run_for(50ms);
-  cluster_.network.unblock_all();
-  size_t seal_count = 0;
-  for (Duration elapsed{}; elapsed < 30s; elapsed += 100ms) {
-    for (const RegionIndex region : {1, 2}) {
-      seal_stream(get_node(1), kShardId, region, read_clock(),
-                  [&seal_count](std::optional<Sequence> position) { seal_count += position ? 1 : 0; });
-    }
-    simulator_.run_for(100ms);
-  }
-  test::expect_open_bug("K1704", seal_count > 0);
+  test::expect_open_bug("K1704", count_seals({1, kEurope}) > 0);
   check_convergence(cluster_);
 }
 

@@ -6,8 +6,10 @@ K1325: a keyspace whose first round follows such a recovery has a gap, unless it
 import time
 from pathlib import Path
 
+from cassandra.cluster import Session
+
 from support.archives import create_keyspace, restore_tables
-from support.backups import run_transfer, start_admin_command
+from support.backups import run_transfer
 from support.cluster import LocalCluster
 from support.order_table import execute_until_success
 from support.recovery import run_recover
@@ -15,11 +17,25 @@ from support.recovery import run_recover
 ROW_COUNT = 50
 
 
+def insert_orders(session: Session, keyspace: str, order_ids: range) -> None:
+    for order_id in order_ids:
+        execute_until_success(session, f"INSERT INTO {keyspace}.orders (id) VALUES ({order_id})")
+
+
+def archive_and_restore_order_ids(cluster: LocalCluster, session: Session, directory: Path, keyspace: str) -> list[int]:
+    restore_seconds = time.time()
+    run_transfer(cluster, "archive", directory, "--keyspace", keyspace, "--once")
+    orders = restore_tables(cluster, session, directory, keyspace, restore_seconds)["orders"]
+    return sorted(int(row["id"]) for row in orders)
+
+
 def test_archive_advances_without_left_out_node(new_cluster: LocalCluster, tmp_path: Path) -> None:
-    cluster, directory = new_cluster, tmp_path / "archive"
+    cluster, early_directory = new_cluster, tmp_path / "early"
     cluster.start(loop_count=1)
     session = cluster.connect_node(0)
     create_keyspace(session, "early")
+    session.execute("CREATE TABLE early.orders (id int PRIMARY KEY)")
+    insert_orders(session, "early", range(ROW_COUNT))
     cluster.verify_replicas()
     cluster.close_sessions()
     cluster.kill_nodes(2)
@@ -30,13 +46,12 @@ def test_archive_advances_without_left_out_node(new_cluster: LocalCluster, tmp_p
     time.sleep(1)  # The archiver allows 0.5 s between the clock readings of the recovery and of a creation.
     create_keyspace(session, "shop")
     session.execute("CREATE TABLE shop.orders (id int PRIMARY KEY)")
-    for order_id in range(ROW_COUNT):
-        execute_until_success(session, f"INSERT INTO shop.orders (id) VALUES ({order_id})")
-    restore_seconds = time.time()
-    early_arguments = ("archive", "--dir", tmp_path / "early", "--keyspace", "early", "--once")
-    with start_admin_command(cluster, *early_arguments) as early_archiver:
-        run_transfer(cluster, "archive", directory, "--keyspace", "shop", "--once")
-        assert early_archiver.stdout
-        assert any("keyspace early has a gap" in line for line in early_archiver.stdout)
-    orders = restore_tables(cluster, session, directory, "shop", restore_seconds)["orders"]
-    assert sorted(int(row["id"]) for row in orders) == list(range(ROW_COUNT))
+    insert_orders(session, "shop", range(ROW_COUNT))
+    assert archive_and_restore_order_ids(cluster, session, tmp_path / "shop", "shop") == list(range(ROW_COUNT))
+
+    # After a gap, `--once` completes a new base copy and then fails.
+    result = cluster.run_admin("archive", "--dir", early_directory, "--keyspace", "early", "--once", check=False)
+    assert result.returncode > 0, result
+    assert "keyspace early has a gap" in result.stdout + result.stderr
+    insert_orders(session, "early", range(ROW_COUNT, 2 * ROW_COUNT))
+    assert archive_and_restore_order_ids(cluster, session, early_directory, "early") == list(range(2 * ROW_COUNT))

@@ -25,7 +25,10 @@ TOLERANCE_SECONDS = 300
 
 @pytest.fixture(scope="module")
 def copy_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """Contains `backup`, `export` and the previous release's `old_backup`, which are copies of one source."""
+    """Contains `backup`, `export` and the previous release's `old_backup`, which are copies of one source.
+
+    Row 2 precedes the finalization. Row 7 follows it, so `old_backup` lacks that row.
+    """
     tmp_path = tmp_path_factory.mktemp("wall_offsets")
     wall_clock = WallClock(tmp_path)
     wall_clock.set_offset(-STEP_SECONDS)
@@ -50,8 +53,9 @@ def copy_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
         old_arguments = ("--admin", source.nodes[0].admin_url, "--dir", tmp_path / "old_backup", "--keyspace", "shop")
         run_tidemark("backup", *old_arguments, binary=get_old_binary())
         finalize_upgrade(source)
+        session.execute(f"INSERT INTO shop.carts (k, c, v, m) VALUES (1, 7, 8, {{4: 9}}) USING TTL {TTL_SECONDS}")
         source.run_admin("backup", "--dir", tmp_path / "backup", "--keyspace", "shop")
-        assert read_rows(session, "SELECT v, s FROM shop.carts") == [(3, 6)]
+        assert read_rows(session, "SELECT v, s FROM shop.carts") == [(3, 6), (8, 6)]
         export_node(source, 0, tmp_path / "export")
     return tmp_path
 
@@ -60,9 +64,10 @@ def copy_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
 def test_restored_values_keep_their_ttls(copy_directory: Path, cluster: LocalCluster, name: str) -> None:
     cluster.run_admin("restore", "--dir", copy_directory / name, "--keyspace", "shop")
     session = cluster.connect_node(0)
-    assert read_rows(session, "SELECT c, v, m[4], s, ttl(s) FROM shop.carts") == [(2, 3, 5, 6, None)]
-    [(ttl_seconds,)] = read_rows(session, "SELECT ttl(v) FROM shop.carts")
-    assert abs(ttl_seconds - TTL_SECONDS) < TOLERANCE_SECONDS
+    expected_rows = [(2, 3, 5, 6, None), (7, 8, 9, 6, None)]
+    assert read_rows(session, "SELECT c, v, m[4], s, ttl(s) FROM shop.carts") == expected_rows
+    ttls_seconds = [ttl_seconds for (ttl_seconds,) in read_rows(session, "SELECT ttl(v) FROM shop.carts")]
+    assert ttls_seconds == pytest.approx([TTL_SECONDS] * 2, abs=TOLERANCE_SECONDS)
 
 
 @mark_open_bug("K1324")

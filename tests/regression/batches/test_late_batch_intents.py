@@ -31,14 +31,14 @@ def count_intents(node: Node) -> int:
     return sum(path.read_bytes().count(VALUE.encode()) for path in node.data_directory.glob(LOG_SEGMENTS))
 
 
-def isolate_intents(cluster: LocalCluster, idle_seconds: float) -> None:
+def isolate_intents(cluster: LocalCluster) -> None:
     """Partitions node 0 with all intents. It logs them as release 0.5, which needs no reservation first."""
     start_old_cluster(cluster, UNSEALED_FORMAT, wan="none", loop_count=1, memory_mib=256)
     cluster.restart_nodes(0, binary=get_old_binary(UNRESERVED_RELEASE_FORMAT))
     with StampedClient(cluster.nodes[0]) as origin:
         run_statements(origin, CREATE_KEYSPACE % "app")
         run_statements(origin, "CREATE TABLE IF NOT EXISTS app.items (id int PRIMARY KEY, value text)")
-        time.sleep(idle_seconds)
+        time.sleep(32)  # The closed timestamps that follow the start have then been published.
         run_statements(origin, make_insert(BUSY_KEY, "value"))
     texts = [
         f"BEGIN BATCH {make_insert(first_key, VALUE)}; {make_insert(second_key, VALUE)} APPLY BATCH"
@@ -59,7 +59,7 @@ def close_second_shard(survivor: StampedClient) -> None:
 def test_batch_is_atomic_without_origin_of_late_intent(new_cluster: LocalCluster, is_recovery_running: bool) -> None:
     """The second shard is closed only after the crash, because closing it in the partition would void the intents."""
     cluster = new_cluster
-    isolate_intents(cluster, idle_seconds=0)
+    isolate_intents(cluster)
     upgrade_without_seal(cluster)
     # Healing also ends a degradation, so all nodes are paused until the delay applies.
     cluster.pause_nodes(0, 1, 2)
@@ -92,7 +92,7 @@ def test_batch_is_atomic_without_origin_of_late_intent(new_cluster: LocalCluster
 def test_batch_is_atomic_after_its_origin_is_sealed(new_cluster: LocalCluster) -> None:
     """The other replicas seal the isolated stream, which voids the intents."""
     cluster = new_cluster
-    isolate_intents(cluster, idle_seconds=32)  # The closed timestamps that follow the start have then been published.
+    isolate_intents(cluster)
     cluster.kill_nodes(0)
     upgrade_to_old_format(cluster, 0)
     cluster.restart_nodes(1, 2, binary=BINARY)

@@ -58,8 +58,11 @@ def test_backup_of_large_cells_needs_no_spilling(new_cluster: LocalCluster, tmp_
         new_cluster.run_admin("compact", index=node.index)
     new_cluster.restart_nodes(0, 1, 2)  # Resets the peaks of the writes.
     # An idle node has about 65 MiB. Spilling, which can lag, holds the peak at 200 MiB or more.
-    with check_memory_limit(new_cluster, MEMORY_MIB * 5 // 8):
-        new_cluster.run_admin("backup", "--dir", tmp_path / "backup")
+    with check_memory_limit(new_cluster, MEMORY_MIB * 5 // 8) as watchdog:
+        for index in range(5):  # The peak of one backup depends on the scheduling of its requests.
+            new_cluster.run_admin("backup", "--dir", tmp_path / f"backup-{index}")
+            if watchdog.is_limit_exceeded():
+                break
 
 
 def test_block_repair_of_large_row(new_cluster: LocalCluster) -> None:

@@ -544,6 +544,14 @@ TEST_F(ArchiverTest, UndatedRecoveryBeforeTheFirstRoundIsAGap) {
   test::expect_open_bug("K1325", !run_rounds(1).gaps.empty());
 }
 
+TEST_F(ArchiverTest, UndatedRecoveryAfterARoundIsAGap) {
+  write_row("a");
+  ASSERT_THAT(run_rounds(1).gaps, IsEmpty());
+  ++cluster_.recovery_number;
+  EXPECT_THAT(run_rounds(1).gaps, ElementsAre(HasSubstr("`tidemark recover`")));
+  EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
+}
+
 TEST_F(ArchiverTest, RecoveryBeforeTheCreationIsNoGap) {
   cluster_.recover_shards();
   cluster_.now_micros += kSecond;

@@ -337,20 +337,24 @@ class LateWriteLimitTest : public AdmissionControlTest {
     }
   }
 
-  // Returns how many late writes start on a busy node after the first 128 have finished with `latency`.
-  size_t count_writes_after_latency(Duration latency, Duration arrival_uncertainty) {
+  // Returns how many late writes start after the first 128 have finished with `latency`.
+  size_t count_writes_after_latency(Duration latency, Duration arrival_uncertainty, bool is_node_busy = true) {
     constexpr size_t kWriteCount = 1000;
+    const auto run_node = [&](Duration duration) {
+      if (is_node_busy) return run_busy_node(duration);
+      cluster.run_for(duration);
+    };
     database.holds_writes = database.is_request_late = true;
     database.advance_time(1s);
-    node_load.blocked_time = cluster.get_time().time_since_epoch();
+    if (is_node_busy) node_load.blocked_time = cluster.get_time().time_since_epoch();
     const MonotonicTime receive_time = cluster.get_time() - 100ms;
     heavy_->receive_bytes(encode_inserts("heavy", kWriteCount, 1), Admission::kAccept, receive_time,
                           receive_time - arrival_uncertainty);
-    run_busy_node(latency);
+    run_node(latency);
     EXPECT_EQ(database.held_writes.size(), 128);
     finish_writes(replication::Outcome::kSuccess);
     database.holds_writes = true;
-    run_busy_node(100ms);
+    run_node(100ms);
     const size_t started_count = database.held_writes.size();
     finish_writes(replication::Outcome::kSuccess);
     EXPECT_EQ(count_results(await_frames(*heavy_)), kWriteCount);
@@ -369,6 +373,10 @@ TEST_F(LateWriteLimitTest, DoesNotGrowWhileClaimedWritesAreSlow) {
 
 TEST_F(LateWriteLimitTest, WritesWithoutAClaimHaveALowerTargetLatency) {
   EXPECT_EQ(count_writes_after_latency(400ms, /*arrival_uncertainty=*/0ms), 128);
+}
+
+TEST_F(LateWriteLimitTest, WritesWithoutAClaimHaveALowerTargetLatencyOnAnIdleNode) {
+  EXPECT_EQ(count_writes_after_latency(400ms, /*arrival_uncertainty=*/0ms, /*is_node_busy=*/false), 128);
 }
 
 // K1671

@@ -121,11 +121,18 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   }
 }
 
-TEST_F(SessionTest, UnpreparedStatementIsChargedToItsOwnKeyspaceOnASharedConnection) {
+// The parameter is whether the node's lag causes the backlog, instead of write pressure.
+class SharedConnectionTest : public SessionTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SharedConnectionTest, UnpreparedStatementIsChargedToItsOwnKeyspaceOnASharedConnection) {
   ASSERT_EQ(run_request(get_session(), Opcode::kQuery, encode_query_body("USE light")).opcode, Opcode::kResult);
   // A statement without a table is charged to the keyspace of the connection's previous one.
   run_request(get_session(), Opcode::kQuery, encode_query_body("SELECT * FROM heavy.items WHERE id = 1"));
-  write_pressure = 1;
+  if (GetParam()) {
+    node_load.lag = 1s;
+  } else {
+    write_pressure = 1;
+  }
   get_session().receive_bytes(encode_inserts("heavy", 1000));
   // Until it is parsed, this write counts as conditional.
   get_session().receive_bytes(
@@ -150,6 +157,8 @@ TEST_F(SessionTest, UnpreparedStatementIsChargedToItsOwnKeyspaceOnASharedConnect
   node_load.lag = 0s;
   await_frames(get_session());
 }
+
+INSTANTIATE_TEST_SUITE_P(Lag, SharedConnectionTest, testing::Bool());
 
 // F69.
 TEST(PreparedIdTest, SurvivesTheRecreationOfItsTableButNotOfItsType) {
