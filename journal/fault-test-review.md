@@ -487,3 +487,33 @@ Reviewers (models) compared the Python tests with those of `88dd83d`. Another mo
 | `test_tombstone_purge.py` | **Restored** as `test_purge_after_catch_up.py`: below the log cap, the peers purge nothing during the absence, and the returning node must purge. |
 
 Three weak checks remain as they were. The cluster test of the burst on one row and the rolls' limit of 1% permit what a stalled machine causes, and a recovery's merge or export depends on the times of flushes. A stricter form of each would fail by chance.
+
+### The last reviews of release 0.7
+
+A reviewer (a model) read the changed tests from `88dd83d` to `8e4cb39d`. Two commits repaired these findings:
+
+| Commit | Finding | Repair |
+| --- | --- | --- |
+| `9821807f` | A `DOWN` event during the start of cqlsh could complete an export, and so pass F70's strict expected failure. | It checks two exports. The test of a restart repeats a complete first attempt. |
+| `9821807f` | K41's crash cases ran five reads without a retry before the kill, and waited 22 s after it. | Without a running recovery, the kill comes first and the wait is 35 s. The connection is retried. |
+| `9821807f` | The golden data's unauthorized `TRUNCATE` was repeated after a success. | Its first answer counts. |
+| `9821807f` | The backups across releases had 2 partitions instead of 20. | They have 20 more. |
+| `9821807f` | The expected failures of K807 and K953 accepted any error. | K807's retry must succeed or be "not executed", and K953's trial must succeed or time out in the driver. |
+| `d573c8d6` | Rust's shorter keepalive could hide a blocked call from K1238's test. | The tests of calls beside a paused node use the default keepalive. |
+
+A further review (by a model) of the changes since `c17a1c3f` asked for the repairs below. Another model made them, and they have had no second reader.
+Each changed cluster test passed six repetitions on busy cores. No check failed because it became stricter.
+
+| Check | Outcome |
+| --- | --- |
+| K1743's strict expected failure needed the peak of one backup | It runs up to five backups. |
+| `test_import_releases.py` had to delete a row within the old command's wait of 10 s | If that command exits first, the set-up is repeated, in at most three attempts. A forced early exit passed once. The file's other test still has to read its rows within that wait. |
+| `catalog` and `roles`: the statements without faults could finish an interrupted operation before the final check | The state is checked before and after them. Seeds 1 to 200 and 1 to 60 pass. Seed 27 of `catalog` catches "not resuming an abandoned drop". Of these scenarios' 14 other planted bugs, six were rerun to the end, and caught. |
+| `test_archive_after_recovery.py` never restored the keyspace that precedes the recovery | It restores that keyspace after the gap, with rows from before the recovery and after the new base copy. That copy lengthens the test to about 150 s. |
+| `test_restore_across_wall_offsets.py` wrote only before the finalization | A second row with a TTL follows it. |
+| `LateWriteLimitTest`: writes of 400 ms without a claim ran only on a busy node | They also run on an idle one. |
+| `ArchiverTest` had no undated recovery after a round | `UndatedRecoveryAfterARoundIsAGap` requires the gap. |
+| `driver`: an attempt that arrived after its call's answer could waive the order (K1700) | Such attempts are ignored. Of seeds 1 to 3,000, **seed 1918 violates P6**, as it does without this change. A lagging client's write loses 0.6 s after a stop of 57 ms of its coordinator's clock. That resembles K1700, but was not diagnosed. |
+| The shared connection was tested only under write pressure | `SharedConnectionTest` also runs with a lag of 1 s. |
+| K41's crash cases had no idle time before the batches | It is 32 s again. |
+| K1704 and K1705 had no controls | The seals of one origin succeed, and moves without a crash fail no read. |
