@@ -741,6 +741,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1791](bugs/K1791-refuted-batch-shows-regular-columns.md) | A refuted batch with a partition deletion shows regular columns | fixed | `tests/integration/test_conditional_writes.py::test_refuted_batch_shows_regular_columns_only_if_it_names_rows` |
 | [K1792](bugs/K1792-rust-session-waits-for-paused-node.md) | A new Rust session waits a minute beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_rust_session_starts_beside_paused_node` |
 | [K1793](bugs/K1793-waiting-prepare-reads-freed-input.md) | A PREPARE that waits for a schema change reads freed memory | fixed | `PipeliningTest.PreparationThatWaitsForItsTableReadsNoFreedInput` |
+| [K1800](bugs/K1800-damaged-move-target-applies-voided-entries.md) | After log damage, the target of an unfinished move applies voided writes | open | `LostHandoverTest.VoidedEntryStaysVoid`, an expected failure |
 | [K1722](bugs/K1722-shared-clock-stop-misorders-writes.md) | After a stop of hardware clocks, a later write can lose to an earlier one | open | `OpenClockBugTest.WriteAfterSharedStopOfHardwareClocksBeatsAcknowledgedOne` |
 | [K1723](bugs/K1723-long-step-makes-delayed-request-new.md) | After a step of the wall clocks by over a minute, a request that is delayed by as much looks new | open | `OpenClockBugTest.RequestThatIsDelayedByALongStepIsRefused` |
 | [K1724](bugs/K1724-previous-release-keeps-its-faults.md) | During an upgrade, nodes of release 0.6 keep their faults | open | `tests/regression/upgrade/test_faults_of_previous_release.py::test_repeated_update_by_index_at_old_node_spares_next_element` |
@@ -757,7 +758,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1742](bugs/K1742-stop-check-ignores-coordinator-links.md) | `status` misses a cut link inside a region, and `--can-stop` then permits a stop that fails requests | fixed | `ClusterStatusTest.CutBetweenACoordinatorAndAReplicaPermitsNoStopOfItsPeers` |
 | [K1702](bugs/K1702-batch-conflicts-with-next-write.md) | After a change of the default TTL, a logged batch conflicts with the next write of its connection | fixed | `DefaultTtlChangeTest.BatchSucceedsBeforeNextWriteOfItsConnection` |
 | [K1743](bugs/K1743-backup-of-large-cells-spills.md) | A backup of large cells can take a small node past its memory limit | open | `tests/regression/memory/test_maintenance_memory.py::test_backup_of_large_cells_needs_no_spilling` |
-| [K1703](bugs/K1703-replay-commits-voided-entries.md) | After log damage, a rebuilt replica applies writes that it has refused | fixed | `RebuiltOriginSealTest.VoidedEntryStaysVoidAfterRestart` |
+| [K1703](bugs/K1703-replay-commits-voided-entries.md) | After log damage, a rebuilt replica applies writes that it has refused | fixed, except for the target of an unfinished move (K1800) | `RebuiltOriginSealTest.VoidedEntryStaysVoidAfterRestart`, `LostJoinTest` |
 | [K1704](bugs/K1704-overlapping-seals-block-each-other.md) | Overlapping seals of two running origins block each other | open | `SealTest.OverlappingSealsOfTwoOriginsEnd` |
 | [K1705](bugs/K1705-crash-beside-handover-fails-requests.md) | A node's failure just before a move's handover fails requests of that shard | open | `OpenBugTest.CrashBesideMoveFailsNoRead` |
 | [K1805](bugs/K1805-paused-removal-deletes-backdated-element.md) | A paused removal without a timestamp deletes an element that a later request added USING TIMESTAMP | fixed | `UncertainArrivalTest.RemovalSparesBackdatedElementOfLaterRequest` |

@@ -18,10 +18,15 @@ bool is_in_transition(const ReplicaState* replica) {
   return replica != nullptr && (replica->lifecycle.is_removing() || replica->lifecycle.is_changing_holder());
 }
 
-// After a crash, only the damaged record shows that the replica needs a LogRepair.
+// After a crash, only the damaged record shows that the replica needs a LogRepair, or that the entries of a joining
+// replica's own stream may be uncommitted.
 bool is_repairing_log(const ReplicaState* replica) {
-  return replica != nullptr && replica->streams.is_log_damaged() &&
-         replica->lifecycle.get_phase() == ReplicaPhase::kVerifying;
+  if (replica == nullptr || !replica->streams.is_log_damaged()) return false;
+  const ReplicaPhase phase = replica->lifecycle.get_phase();
+  const RegionIndex region = replica->context.region;
+  return phase == ReplicaPhase::kVerifying ||
+         (phase == ReplicaPhase::kJoining &&
+          replica->streams.get_logged()[region] > replica->streams.get_committed()[region]);
 }
 
 // A purge meanwhile would give a tombstone to only some of the replicas.

@@ -176,6 +176,12 @@ Join::Step Join::advance_join() {
   if (!is_outgoing_responsive()) state_.peers.forget_report(own_region_);
   const bool has_claim = state_.peers.get_own_holder().generation != 0;
   if (!has_claim && try_founding()) return Step::kJoined;
+  // Only the replay of a damaged log leaves pending entries here. They may be committed or voided by a seal, and only a
+  // removal keeps a later replay from applying them. The copy is kept until the sources of a rebuild are available.
+  if (origin_.get_pending_count() != 0) {
+    const auto [first, second] = get_rebuild_sources();
+    return is_source(first) && is_source(second) ? Step::kRestart : Step::kWait;
+  }
   if (!has_claim && is_precopy_running()) return Step::kWait;
   if (const Step step = advance_claim(); step != Step::kWait) return step;
   is_handed_over_ = try_handover();

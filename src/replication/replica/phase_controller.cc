@@ -66,7 +66,7 @@ void PhaseController::advance_join() {
         start_verifying(Verifier::Cause::kJoin, "the copy is complete");
       });
     case Join::Step::kRestart:
-      return remove_replica_("another disk has overtaken the incomplete copy");
+      return remove_replica_("the incomplete copy is overtaken by another disk, or has pending entries");
   }
 }
 

@@ -38,7 +38,11 @@ bool Replica::load_checkpoint(const std::string& checkpoint) {
 
 void Replica::finish_recovery() {
   if (state_.lifecycle.is_removing()) return start_removal("a removal was interrupted");
-  if (!state_.lifecycle.is_joined()) origin_.apply_pending();  // See replay_record.
+  // Join would remove the copy, and a repeated handover would lack the writes that it has acknowledged since (K1800).
+  if (!state_.lifecycle.is_joined() && state_.assignment.is_moving(context_.region) &&
+      state_.assignment.placement[context_.region] != context_.node_id) {
+    origin_.apply_pending();
+  }
   // Log damage can destroy every record of the state, and leave replayed entries or a move's imported rows. Unless this
   // node still holds the replica, the peers purge tombstones without it, so a later join would restore deleted rows.
   const ShardAssignment& assignment = state_.assignment;
@@ -103,7 +107,7 @@ bool Replica::replay_record(const ShardRecord& record, LogPosition position) {
   if (Entry entry; is_entry_record(record.type) && decode_body(record.body, entry) && entry.is_valid()) {
     state_.streams.index_entry(entry, position);
     // Before it joins, a replica logs only committed entries of its region's stream, which a previous holder wrote.
-    // Damage may have taken the record of the join, so a later state has to show which entries are committed.
+    // Damage may have taken the record of the join, so they stay pending until a record commits them; see Join.
     if (entry.stream == context_.region && (state_.lifecycle.is_joined() || state_.streams.is_log_damaged())) {
       origin_.replay_entry(entry);
     } else {
