@@ -198,5 +198,6 @@ product, and [the index of bugs](bugs.md) leads to one file per bug.
 - [What the fixes of release 0.5 cost](release-0.5-costs.md)
 - [Long test runs of release 0.5](release-0.5-runs.md)
 - [Long test runs of release 0.6](release-0.6-runs.md)
+- [Long test runs of release 0.7](release-0.7-runs.md)
 - [Tests aimed at the features of release 0.6](release-0.6-feature-tests.md)
 - [Past runs of the CQL layer](cql-runs.md)

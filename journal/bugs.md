@@ -741,13 +741,15 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1791](bugs/K1791-refuted-batch-shows-regular-columns.md) | A refuted batch with a partition deletion shows regular columns | fixed | `tests/integration/test_conditional_writes.py::test_refuted_batch_shows_regular_columns_only_if_it_names_rows` |
 | [K1792](bugs/K1792-rust-session-waits-for-paused-node.md) | A new Rust session waits a minute beside a paused node | fixed in the recommended settings | `tests/integration/test_recommended_settings.py::test_rust_session_starts_beside_paused_node` |
 | [K1793](bugs/K1793-waiting-prepare-reads-freed-input.md) | A PREPARE that waits for a schema change reads freed memory | fixed | `PipeliningTest.PreparationThatWaitsForItsTableReadsNoFreedInput` |
+| [K1794](bugs/K1794-isolated-node-reports-peers-as-down.md) | A node that is cut off reports all healthy nodes as down | open | `SessionTest.NodeThatReachesNoPeerReportsNoneAsDown`, an expected failure |
+| [K1795](bugs/K1795-batch-with-history-is-refused.md) | After a change of the default TTL, a batch with a history is refused before an overwrite | open | `DefaultTtlChangeTest.BatchWithHistorySucceedsBeforeOverwriteOfItsPartition`, an expected failure |
 | [K1800](bugs/K1800-damaged-move-target-applies-voided-entries.md) | After log damage, the target of an unfinished move applies voided writes | open | `LostHandoverTest.VoidedEntryStaysVoid`, an expected failure |
 | [K1722](bugs/K1722-shared-clock-stop-misorders-writes.md) | After a stop of hardware clocks, a later write can lose to an earlier one | open | `OpenClockBugTest.WriteAfterSharedStopOfHardwareClocksBeatsAcknowledgedOne` |
 | [K1723](bugs/K1723-long-step-makes-delayed-request-new.md) | After a step of the wall clocks by over a minute, a request that is delayed by as much looks new | open | `OpenClockBugTest.RequestThatIsDelayedByALongStepIsRefused` |
 | [K1724](bugs/K1724-previous-release-keeps-its-faults.md) | During an upgrade, nodes of release 0.6 keep their faults | open | `tests/regression/upgrade/test_faults_of_previous_release.py::test_repeated_update_by_index_at_old_node_spares_next_element` |
 | [K1727](bugs/K1727-slow-disk-raises-p99-of-other-region.md) | Beside a slow disk in east, west's write p99 is a third above its minimum | open | None; see its file |
 | [K1760](bugs/K1760-repeated-removal-deletes-backdated-element.md) | A repeated removal by value deletes an element that a later request added USING TIMESTAMP | fixed | `BackdatedElementTest` |
-| [K1761](bugs/K1761-attempt-of-update-misses-tied-removal.md) | One update by index changes two elements after a pipelined removal with its timestamp | fixed | `TiedShiftTest` |
+| [K1761](bugs/K1761-attempt-of-update-misses-tied-removal.md) | One update by index changes two elements after a pipelined removal with its timestamp | fixed, except for what remains of [K1273](K1273-overlapping-attempt-undoes-tied-write.md) | `TiedShiftTest`, `DelayedStatementTest.TiedListEditsOfIndependentClientsDoNotRefuseEachOther` |
 | [K1762](bugs/K1762-late-range-deletion-stalls-loop.md) | One late DELETE of many ranges stalls its event loop | fixed | `WriteConflictTest.ManyRangesAreNotComparedInPairs` |
 | [K1763](bugs/K1763-write-behind-unprepared-use.md) | A write behind a prepared USE that gets Unprepared enters the previous keyspace | open | `PipeliningTest.WriteBehindAnUnpreparedUseEntersNoOtherKeyspace` |
 | [K1764](bugs/K1764-search-has-no-deadline.md) | Late range deletions get no response for up to a minute | fixed | `LateWriteGateTest.AbandonsRunningSearchAtItsTimeout` |

@@ -19,4 +19,4 @@ The loop also looks among its timely writes, for one of the same connection with
 
 ## Cost
 
-None. A write of another connection in that microsecond still conflicts. In a keyspace with a history, a late batch is still refused if a later write has replaced one of its partitions' changes entirely.
+None. A write of another connection in that microsecond still conflicts. [K1795](K1795-batch-with-history-is-refused.md) remains in a keyspace with a history.

@@ -1,5 +1,6 @@
 // Writes in the seconds after a change of a table's default TTL, which are checked as late ones if they wait.
 #include "simulation/cql/scripted_calls.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::simulation::application {
 namespace {
@@ -38,6 +39,31 @@ TEST_F(DefaultTtlChangeTest, BatchSucceedsBeforeNextWriteOfItsConnection) {
   wait_for_calls();
   ASSERT_NE(read.find_result(), nullptr) << read.describe_call();
   EXPECT_THAT(read.find_result()->rows, testing::ElementsAre(ResultRow{{"a", {2}}, {"b", {1}}}));
+}
+
+// The second write, through another node, replaces all that the batch changes in one partition.
+TEST_F(DefaultTtlChangeTest, BatchWithHistorySucceedsBeforeOverwriteOfItsPartition) {
+  const std::string other_table_name = workload_.history.tables.back().get_qualified_name();
+  const auto is_batch_acknowledged = [&] {
+    const Call& batch = start_call(
+        0, {.statements = {{format_update(table_name_, "a = 1")}, {format_update(other_table_name, "a = 1")}},
+            .batch_type = BatchType::kLogged,
+            .consistency = Consistency::kQuorum});
+    simulator_.run_for(12ms);
+    const Call& write = start_call(1, format_update(table_name_, "a = 2"));
+    wait_for_calls();
+    EXPECT_EQ(write.get_outcome(), Outcome::kSuccess) << write.describe_call();
+    return batch.get_outcome() == Outcome::kSuccess;
+  };
+  ASSERT_TRUE(is_batch_acknowledged());
+
+  const std::string keyspace_name = table_name_.substr(0, table_name_.find('.'));
+  const Call& change =
+      start_call(0, fmt::format("ALTER KEYSPACE {} WITH history_retention_seconds = 3600", keyspace_name));
+  wait_for_calls();
+  ASSERT_EQ(change.get_outcome(), Outcome::kSuccess) << change.describe_call();
+  simulator_.run_for(2s);
+  test::expect_open_bug("K1795", is_batch_acknowledged());
 }
 
 // K1806. The tombstone of the second write hides the elements of the first.

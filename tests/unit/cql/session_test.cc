@@ -12,6 +12,7 @@
 #include "cql/system/token_ring.h"
 #include "model/token.h"
 #include "session_harness.h"
+#include "support/open_bugs.h"
 
 namespace tidemark::cql {
 namespace {
@@ -390,6 +391,16 @@ TEST_F(SessionTest, TopologyChangesBecomeEvents) {
   EXPECT_THAT(take_events(topology), ElementsAre(encode_event("TOPOLOGY_CHANGE", "NEW_NODE", "::1")));
   topology.nodes.pop_back();
   EXPECT_THAT(take_events(topology), ElementsAre(encode_event("TOPOLOGY_CHANGE", "REMOVED_NODE", "::1")));
+}
+
+TEST_F(SessionTest, NodeThatReachesNoPeerReportsNoneAsDown) {
+  std::string event_types;
+  append_string_list(event_types, {"STATUS_CHANGE"});
+  ASSERT_EQ(run_request(get_session(), Opcode::kRegister, event_types).opcode, Opcode::kReady);
+  Topology topology = make_test_topology(6);
+  ASSERT_THAT(take_events(topology), ElementsAre());
+  for (TopologyNode& node : topology.nodes) node.is_up = node.node_id == topology.local_node_id;
+  test::expect_open_bug("K1794", take_events(topology).empty());
 }
 
 // K701
