@@ -508,7 +508,7 @@ Each changed cluster test passed six repetitions on busy cores. No check failed 
 | --- | --- |
 | K1743's strict expected failure needed the peak of one backup | It runs up to five backups. |
 | `test_import_releases.py` had to delete a row within the old command's wait of 10 s | If that command exits first, the set-up is repeated, in at most three attempts. A forced early exit passed once. The file's other test still has to read its rows within that wait. |
-| `catalog` and `roles`: the statements without faults could finish an interrupted operation before the final check | The state is checked before and after them. Seeds 1 to 200 and 1 to 60 pass. Seed 27 of `catalog` catches "not resuming an abandoned drop". Of these scenarios' 14 other planted bugs, six were rerun to the end, and caught. |
+| `catalog` and `roles`: the statements without faults could finish an interrupted operation before the final check | The state is checked before and after them. Seeds 1 to 200 and 1 to 60 pass. Seed 27 of `catalog` catches "not resuming an abandoned drop". Of these scenarios' 14 other planted bugs, 12 were caught again. The reruns of "a proposer that ignores its keyspace's drop" and "not settling a drop intent after a crash" were interrupted before either was caught. |
 | `test_archive_after_recovery.py` never restored the keyspace that precedes the recovery | It restores that keyspace after the gap, with rows from before the recovery and after the new base copy. That copy lengthens the test to about 150 s. |
 | `test_restore_across_wall_offsets.py` wrote only before the finalization | A second row with a TTL follows it. |
 | `LateWriteLimitTest`: writes of 400 ms without a claim ran only on a busy node | They also run on an idle one. |
