@@ -1,6 +1,7 @@
 // Outages of journal/bugs.md that are open, and that depend on timing in a real cluster.
 #include "support/open_bugs.h"
 
+#include "simulation/damage_scenario.h"
 #include "simulation/log_damage.h"
 #include "simulation/recovery_operator.h"
 #include "simulation/scripted_cluster.h"
@@ -106,6 +107,19 @@ TEST_F(OpenBugTest, MoveWithoutCrashFailsNoRead) {
 
 TEST_F(OpenBugTest, CrashBesideMoveFailsNoRead) {
   test::expect_open_bug("K1705", count_failed_reads_during_moves(/*has_crashes=*/true) == 0);
+}
+
+// A change of the schedule can also end this failure. In that case, find another seed or script it.
+TEST(OpenSeedTest, ReadSeesWriteWhoseReceiptWasDamaged) {
+  Simulator simulator(/*seed=*/868);
+  bool is_stale = false;
+  try {
+    run_seal_damage_scenario(simulator);
+  } catch (const Violation& violation) {
+    is_stale = std::string_view(violation.what()).starts_with("cell 3 shows write 423");
+    EXPECT_TRUE(is_stale) << violation.what();
+  }
+  test::expect_open_bug("K1796", !is_stale);
 }
 
 }  // namespace
