@@ -12,6 +12,9 @@ None is of the release's last commit. The [simulation's fresh seeds](fault-test-
 | The 28 reproductions of backups, clients and upgrades | `2f7c3e27` | 21 held. Seven use the driver settings of 0.6. Five of those held with today's settings; those of F70 and F74 were not ported, and have tests. |
 | The C++ tests with ASan and UBSan | `13ffa9b5` | A fresh build failed once: [K1790](bugs/K1790-fresh-build-lacks-generated-header.md). Eight programs showed [K1793](bugs/K1793-waiting-prepare-reads-freed-input.md), 32 passed, and `clock_test` was stopped. |
 | The seven ranges of `cql` seeds again | The same with that fix | No invalid access, but leaks at simulated crashes, which are now suppressed in the simulation. Twelve seeds without faults had no leak. |
+| `seal_damage`, 2,000 seeds | `6bdfb61e` | Seed 868 is [K1796](bugs/K1796-damaged-receipt-gives-stale-read.md). Seed 896 does not converge, and resembles [K1704](bugs/K1704-overlapping-seals-block-each-other.md); it was not traced. |
+| `cql`, 350 seeds | `f05362f3` | One showed [K1795](bugs/K1795-batch-with-history-is-refused.md). |
+| A tester's histories on 6 and 9 nodes, with faults, an upgrade and a rollback | `2c4ddeda` | No anomaly in 375,000 recorded requests and 45,000 calls of five drivers. The fixes of K1805 and K1806, and the second of K1703, came later. |
 
 ## Differences from Cassandra
 

@@ -7,7 +7,7 @@
 ## Symptom
 
 gocql's control connection is on a node that is cut off from its peers, but not from the client. After about 6 s that node sends `DOWN` for every other node, and gocql closes its pools of the
-healthy local region. With the recommended settings, idempotent calls failed for up to 1 s, in 3 of 3 runs (DRIVER.2). The other four drivers had no error. No answer was wrong.
+healthy local region. With the recommended settings, idempotent calls failed for up to 1 s, in 3 of 3 runs (DRIVER.2). With the default reconnection and a regional policy, they failed until the heal (one run). Release 0.6 does the same. The other four drivers had no error. No answer was wrong.
 
 ## Cause
 
