@@ -744,6 +744,7 @@ An obsolete bug needs a release or a format with which 0.7 does not run.
 | [K1794](bugs/K1794-isolated-node-reports-peers-as-down.md) | A node that is cut off reports all healthy nodes as down | open | `SessionTest.NodeThatReachesNoPeerReportsNoneAsDown`, an expected failure |
 | [K1795](bugs/K1795-batch-with-history-is-refused.md) | After a change of the default TTL, a batch with a history is refused before an overwrite | open | `DefaultTtlChangeTest.BatchWithHistorySucceedsBeforeOverwriteOfItsPartition`, an expected failure |
 | [K1796](bugs/K1796-damaged-receipt-gives-stale-read.md) | After log damage, a read misses a write that was acknowledged on two receipts | open | `OpenSeedTest.ReadSeesWriteWhoseReceiptWasDamaged`, an expected failure that replays that seed |
+| [K1797](bugs/K1797-copy-without-join-diverges-after-recovery.md) | After a lossy recovery, a copy that has lost its join stays divergent | open | `LostJoinRecoveryTest.ReplicasAgreeAfterLossOfThePeerWithTheWrite`, an expected failure with a control |
 | [K1800](bugs/K1800-damaged-move-target-applies-voided-entries.md) | After log damage, the target of an unfinished move applies voided writes | open | `LostHandoverTest.VoidedEntryStaysVoid`, an expected failure |
 | [K1722](bugs/K1722-shared-clock-stop-misorders-writes.md) | After a stop of hardware clocks, a later write can lose to an earlier one | open | `OpenClockBugTest.WriteAfterSharedStopOfHardwareClocksBeatsAcknowledgedOne` |
 | [K1723](bugs/K1723-long-step-makes-delayed-request-new.md) | After a step of the wall clocks by over a minute, a request that is delayed by as much looks new | open | `OpenClockBugTest.RequestThatIsDelayedByALongStepIsRefused` |

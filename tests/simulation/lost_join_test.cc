@@ -1,5 +1,6 @@
 // K1703: log damage takes every record that shows the join of the replica in europe, but not its pending entry.
 #include "simulation/log_damage.h"
+#include "simulation/recovery_operator.h"
 #include "simulation/scripted_cluster.h"
 #include "simulation/seal_workload.h"
 #include "support/cluster_records.h"
@@ -48,6 +49,18 @@ class LostJoinCluster : public ScriptedCluster {
     ASSERT_TRUE(simulator_.run_until([this] { return final_sequence_.has_value(); }, 2s));
   }
 
+  // Node 3 logs the write as a replica, without a pending entry of its own.
+  void write_through_east(const std::string& key) {
+    ASSERT_EQ(write_value(1, key, "new").outcome, Outcome::kSuccess);
+    ASSERT_EQ(write_value(1, "last-key", "new").outcome, Outcome::kSuccess);
+    for (const LogBatch& batch : read_intact_batches(get_node(3), cluster_.options.node.log.directory)) {
+      if (batch.data.find(key) == std::string::npos) continue;
+      entry_position_ = batch.position;
+      entry_end_position_ = batch.position + 1;
+    }
+    ASSERT_NE(entry_end_position_, 0);
+  }
+
   // Spares the pending entry, and the last batch, so that the damage cannot pass for a torn write.
   void crash_with_damaged_log(Node& node) {
     auto flushed_store = node.get_boot()->store->clone_after_crash(offline_process_, /*is_flushing=*/false);
@@ -61,8 +74,9 @@ class LostJoinCluster : public ScriptedCluster {
     }
   }
 
- private:
   Process offline_process_{simulator_};
+
+ private:
   std::optional<Sequence> final_sequence_;
   LogPosition entry_position_ = 0;
   LogPosition entry_end_position_ = 0;
@@ -131,6 +145,39 @@ TEST_P(LostJoinTest, EntryStaysPendingWhilePeersAreDown) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Damage, LostJoinTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+// The parameter says whether damage takes the join.
+class LostJoinRecoveryTest : public LostJoinCluster, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostJoinRecoveryTest, ReplicasAgreeAfterLossOfThePeerWithTheWrite) {
+  Node& node = get_node(3);
+  node.crash_node(/*loses_power=*/true);
+  node.erase_disk();
+  node.start_node();
+  auto empty_store = node.get_boot()->store->clone_after_crash(offline_process_, /*is_flushing=*/false);
+  check_convergence(cluster_);
+  simulator_.run_for(2s);
+  get_node(2).crash_node(/*loses_power=*/false);
+  ASSERT_NO_FATAL_FAILURE(write_through_east("unshared-key"));
+  GetParam() ? crash_with_damaged_log(node) : node.crash_node(/*loses_power=*/false);
+  node.get_disk().store = std::move(empty_store);  // No checkpoint has the claim.
+  get_node(1).crash_node(/*loses_power=*/true);
+  get_node(1).erase_disk();
+  cluster_.start_nodes();
+  simulator_.run_for(6s);
+  ASSERT_EQ(node.find_replica_status(kShardId)->pending_entry_count, 0);
+  if (const auto plan = plan_recovery(cluster_, kShardId)) apply_plan(cluster_, *plan);
+  simulator_.run_for(30s);
+  const Answer west = read_value(2, "unshared-key", ReadLevel::kStrong);
+  const Answer europe = read_value(3, "unshared-key", ReadLevel::kStrong);
+  ASSERT_EQ(west.outcome, Outcome::kSuccess);
+  ASSERT_EQ(europe.outcome, Outcome::kSuccess);
+  if (GetParam()) return test::expect_open_bug("K1797", west.value == europe.value);
+  EXPECT_EQ(west.value, "new");
+  EXPECT_EQ(europe.value, "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(Damage, LostJoinRecoveryTest, testing::Bool());
 
 using LostHandoverTest = LostJoinCluster;
 
